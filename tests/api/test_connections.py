@@ -17,8 +17,9 @@ import pytest
 from aiohttp import http_parser
 
 from tests.api.rig import ODD_IDS, START_S, Rig, W, small_city, until
-from vicinal.api.http import admission, fastpath
+from vicinal.api.http import admission
 from vicinal.api.http import connection as connections
+from vicinal.api.http.lane import Lane
 from vicinal.client import Client, Unauthorized, Unavailable
 from vicinal.rpc import acceptor
 from vicinal.site.auth.tls import client_context
@@ -32,6 +33,16 @@ TARGETS = [
         for query in ("stat=avg,leq&confidence=0.8", "kind=x", "kind", "a=1", "&", "")
     ),
     "/v1/districts/d%2F0?kind=pm25&kind=noise",
+    *(
+        f"/v1/point?lat={query}"
+        for query in (
+            "50.01&lon=5",
+            "-0&lon=005.50&stat=leq",
+            "91&lon=5",
+            "50&lon=5&kind=x",
+            "50&lon=5&lat=4",
+        )
+    ),
     "/v1/districts",
     "/healthz",
 ]
@@ -46,9 +57,14 @@ def plain(tmp_path_factory):
 
 @pytest.fixture
 def taken(monkeypatch):
-    """The ids that the fast path has answered for."""
-    names, guess = [], fastpath.guess
-    monkeypatch.setattr(fastpath, "guess", lambda node, read: names.append(read.name) or guess(node, read))
+    """The ids and spots that the fast path has admitted reads of."""
+    names, by_cell = [], Lane._by_cell
+
+    def noting(lane, scope, batch):
+        names.extend(asked.read.subject for asked in batch)
+        return by_cell(lane, scope, batch)
+
+    monkeypatch.setattr(Lane, "_by_cell", noting)
     return names
 
 
@@ -83,6 +99,17 @@ def test_both_give_the_same_answers_on_one_connection(plain, taken):
             connection.sendall(request(target))
             assert answer(file) == wanted, target
     assert all(taken.count(name) >= 2 for name in ODD_IDS)
+    assert taken.count((50.01, 5)) == 2
+
+
+@pytest.mark.parametrize("origin", ["http://localhost:3000", "https://example.org"])
+@pytest.mark.parametrize("target", ["/v1/sensors/s9", "/v1/sensors/nowhere"])
+def test_both_let_the_same_pages_read(plain, taken, origin, target):
+    with connect(plain) as connection, connection.makefile("rb") as file:
+        connection.sendall(request(target, f"Origin: {origin}\r\n"))
+        connection.sendall(request(target, f"Origin: {origin}\r\nContent-Length: 0\r\n"))
+        assert (ours := answer(file)) == answer(file) and len(taken) == 1
+    assert ("Access-Control-Allow-Origin" in ours[1]) == ("localhost" in origin)
 
 
 def test_answers_keep_their_order_however_requests_are_cut_or_pipelined(plain):

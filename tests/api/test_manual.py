@@ -10,7 +10,7 @@ import pytest
 from tests.api.rig import START_S, Rig, W, until
 from tests.web.town import grid_city
 from vicinal.api.history import pages
-from vicinal.api.http import admission, streaming
+from vicinal.api.http import admission, streaming, transfers
 from vicinal.client import Unavailable
 from vicinal.client.transport import Transport
 
@@ -58,15 +58,15 @@ def test_the_common_parameters_and_times_in_small_letters_are_taken(rig):
 def test_an_answer_that_there_is_no_room_to_send_is_refused_before_it_begins(rig, monkeypatch):
     rig.publish(W)
     monkeypatch.setattr(streaming, "PIECE_BYTES", 100)
-    monkeypatch.setattr(admission, "SENDING_BYTES_MAX", 100)
-    sending = admission.Limits.sending
+    monkeypatch.setattr(transfers, "SENDING_BYTES_MAX", 100)
+    sending = transfers.Transfers.sending
 
     @contextlib.contextmanager
-    def beside_another(limits, parts):
-        with sending(limits, [b"another's"]), sending(limits, parts):
-            yield
+    def beside_another(shared, *given):
+        with sending(shared, [b"another's"]), sending(shared, *given) as transfer:
+            yield transfer
 
-    monkeypatch.setattr(admission.Limits, "sending", beside_another)
+    monkeypatch.setattr(transfers.Transfers, "sending", beside_another)
     assert rig.get("/v1/windows/latest", expect=503)["error"] == "overloaded"
 
 

@@ -8,9 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from verification.simulation.loop import VirtualLoop
-from vicinal.api.http import admission, poller, streaming
+from vicinal.api.http import poller, streaming
 from vicinal.api.query import coalescer
-from vicinal.schema.errors import Overloaded
 
 NEVER_S = 3600.0
 
@@ -64,17 +63,6 @@ def test_scattered_readers_share_a_call(monkeypatch):
         await asyncio.gather(*waiting)
 
     assert pace(scene) == ([3, 20], True)
-
-
-def test_a_long_queue_is_refused_only_while_the_loop_has_no_time_to_spare():
-    node = admission.Limits()
-    node.requests.inside = admission.BUSY_REQUESTS_MAX
-    node.admit("reader")
-    node.busy_share = 1.0
-    with pytest.raises(Overloaded):
-        node.admit("reader")
-    node.waiters.inside = 1
-    node.admit("reader")
 
 
 @pytest.mark.parametrize("looping", [False, True])

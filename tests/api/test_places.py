@@ -8,7 +8,7 @@ from tests.api.rig import DARK, PERIOD, START_S, Rig, Stream, W
 from tests.site.cities import grid_city, vicinal
 from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.quorum import Quorum
-from vicinal.api.query.requests import Point
+from vicinal.api.query.requests import NewestPoints, Point
 from vicinal.core.places import Places
 from vicinal.core.rules import Rule
 from vicinal.site.places import located
@@ -66,14 +66,15 @@ def test_among_many_cells_one_replica_works_a_point_out_for_all_and_the_next_tak
     alone = rig.get(path)
 
     def noted(replica, request):
-        if isinstance(request, Point):
+        if isinstance(request, Point | NewestPoints):
             workers.append((replica.cell, replica._upstream.node))
         return answer(replica, request)
 
     monkeypatch.setattr("vicinal.api.routes.places.CELLS_ALONE_MAX", 1)
     monkeypatch.setattr(LocalReplica, "answer", noted)
     # A replica that is merely slow on a busy machine must not be passed over.
-    monkeypatch.setattr(Point, "patience_s", Point.deadline_s)
+    for kind in Point, NewestPoints:
+        monkeypatch.setattr(kind, "patience_s", kind.deadline_s)
     monkeypatch.setattr(Quorum, "lags", lambda *_: False)
     assert [rig.get(path, name) for name in rig.names] == [alone] * 3
     first, second, third = rig.site.cell(workers[0][0]).replicas

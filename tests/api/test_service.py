@@ -20,14 +20,13 @@ from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
 from tests.node.test_workers import run_virtual
 from tests.site.cities import vicinal
 from vicinal.api.feed import sse
-from vicinal.api.http import admission, server
+from vicinal.api.http import admission, server, turns
 from vicinal.api.http.routing import JSON
 from vicinal.api.workers import Worker, Workers
 from vicinal.client import Client
 from vicinal.client.display import display
 from vicinal.client.survey import survey
 from vicinal.core.report import BATCH_BYTES_MAX
-from vicinal.schema.errors import Overloaded
 from vicinal.site.auth import credentials, tokens
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.grants import read_grants, write_grants
@@ -142,36 +141,26 @@ def test_a_reader_over_its_rate_is_refused_but_probes_are_not(rig, monkeypatch):
     until(lambda: rig.raw("/v1/cells")[0] == 200)
 
 
-def test_a_lasting_queue_refuses_reads():
-    node = admission.Limits()
-    node.admit("a")
-    node.lag_s = 2 * admission.LAG_S_MAX
-    with pytest.raises(Overloaded):
-        node.admit("a")
+@pytest.fixture
+def shedding(monkeypatch):
+    """Every read has to wait for its turn, and has waited too long."""
+    monkeypatch.setattr(turns, "WAIT_S_MAX", -1.0)
+    monkeypatch.setattr(turns.Turns, "_room", property(lambda _: 0, lambda *_: None), raising=False)
 
 
-def test_a_node_that_sheds_reads_still_gives_its_status_and_metrics(rig, monkeypatch):
-    monkeypatch.setattr(admission, "LAG_S_MAX", -1.0)
-    assert [rig.raw(path)[0] for path in ("/v1/cells", "/v1/status", "/metrics")] == [503, 200, 200]
+def test_a_node_that_sheds_reads_still_gives_its_status_and_metrics(rig, shedding):
+    paths = "/v1/cells", "/v1/sensors/s9", "/v1/status", "/metrics", "/healthz"
+    assert [rig.raw(path)[0] for path in paths] == [503, 503, 200, 200, 200]
 
 
 def test_status_does_not_call_a_node_down_that_has_no_room_even_for_that(rig, monkeypatch):
-    monkeypatch.setattr(admission, "LAG_S_MAX", -1.0)
+    monkeypatch.setattr(admission.Gate, "free", 0)
     monkeypatch.setattr(admission, "MONITOR_READS_PER_S", 0.5)
     with Client.for_site(rig.site.path) as client:
         found = survey(client.transport, rig.names)
     with (console := Console(width=200)).capture() as shown:
         console.print(*display(found))
     assert shown.get().count("overloaded: ") == 3 and "down" not in shown.get() and not found.healthy
-
-
-def test_a_part_that_many_are_sent_counts_once(monkeypatch):
-    monkeypatch.setattr(admission, "SENDING_BYTES_MAX", 150)
-    node, shared, other = admission.Limits(), bytes(100), bytes(60)
-    with node.sending([shared]), node.sending([shared]), pytest.raises(Overloaded), node.sending([other]):
-        pass
-    with node.sending([other]), node.sending([bytes(80)]):
-        pass
 
 
 def test_the_description_is_true_to_the_routes(town):

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
+import zstandard
 from cachetools import LRUCache
 
 from vicinal.aio import Background
@@ -23,7 +24,7 @@ from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
-from vicinal.api.query.requests import Point, Readable
+from vicinal.api.query.requests import NewestPoints, Point, Readable
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import time_text
@@ -94,10 +95,14 @@ class ReadNode:
 
         return Points(self.catalog, self.limits.renders)
 
-    async def point(self, cell: str, asked: Point) -> bytes | None:
+    async def point(self, cell: str, asked: Point | NewestPoints) -> bytes | None:
         """Works the answer out on this node, from a confirmed block."""
-        entry = await self.reads.block(cell, asked.window)
-        return await self.points.answer(entry, asked.spot, asked.selection) if entry else None
+        if not (entry := await self.reads.block(cell, asked.window if isinstance(asked, Point) else None)):
+            return None
+        if isinstance(asked, Point):
+            return await self.points.answer(entry, asked.spot, asked.selection)
+        bodies = await self.points.answers(entry, asked.spots, asked.selection)
+        return zstandard.compress(b"\n".join(bodies), 1)
 
     def note_failure(self, error: Exception) -> None:
         """Tells the node if a read has met damage outside any replica, as in a sensor list."""

@@ -21,9 +21,11 @@ from vicinal.core.rings import as_geojson
 from vicinal.core.timing import time_text
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS
-from vicinal.results.table import STATUSES, ResultStatus, Values
+from vicinal.results.table import STATUSES, Values
 from vicinal.schema.arrow import arrow_fragment
 from vicinal.schema.csv import csv_rows
+
+_STATUSES: tuple[Any, ...] = STATUSES
 
 
 class Result(msgspec.Struct, gc=False):
@@ -76,35 +78,58 @@ def results_of(
     values: Values,
     stats: Sequence[str],
     sums: Sequence[Floats] = (),
+    of_points: bool = False,
 ) -> list[Result]:
     """`periods` has each value's start and end. Unknown numbers stay NaN, which is encoded as null.
 
     `sums` has the mean, bound and likely range of `sum`, unless they are the average's times the readings.
+    Results `of_points` are encoded as `PointResult`s.
     """
-    scope, confidence = values.scope, values.confidence
-    plain, leq = [stat for stat in stats if stat != "leq"], [stat for stat in stats if stat == "leq"]
-    columns = (
-        *(values.owner, values.channel, values.readings, values.status, values.observed, values.version),
-        *(values.suspect, values.reason, values.mean, values.lo, values.hi, *values.likely, *sums),
+    scope: Any = "point" if of_points else values.scope
+    versions = [msgspec.UNSET] * len(values.owner) if of_points else values.version.tolist()
+    columns = values.owner, values.channel, values.readings, values.status, values.observed, values.suspect
+    figures = values.mean, values.lo, values.hi, *values.likely, *sums
+    rows = zip(
+        periods,
+        versions,
+        *(column.tolist() for column in (*columns, values.reason)),
+        zip(*(column.tolist() for column in figures), strict=True),
+        strict=True,
     )
-    results, count = [], 3 + len(values.likely)
-    for period, row in zip(periods, zip(*(column.tolist() for column in columns), strict=True), strict=True):
-        owner, channel, readings, status, observed, version, suspect, reason, *figures = row
-        start, end = map(time_text, period)
-        kind = kinds[channel]
-        why = PERIOD_REASONS[reason] if status == ResultStatus.UNKNOWN else None
-        for stat in leq if is_leq(channel) else plain:
-            numbers = figures[:count]
-            if stat == "sum" and kind.derived:
-                continue
+    results, count, confidence = [], 3 + len(values.likely), values.confidence
+    labels = {channel: _labels_of(kinds, channel, stats) for channel in set(values.channel.tolist())}
+    last, start, end = None, "", ""
+    for period, version, owner, channel, readings, status, observed, suspect, reason, numbers in rows:
+        if period != last:
+            last, start, end = period, time_text(period[0]), time_text(period[1])
+        (kind, unit, its_stats), name, state = labels[channel], ids[owner], _STATUSES[status]
+        why = PERIOD_REASONS[reason] if state == "unknown" else None
+        for stat in its_stats:
+            shown, times = numbers, 1
             if stat == "sum":
-                numbers = figures[count:] or [each * readings for each in numbers]
-            fields: tuple[Any, ...] = (
-                *(start, end, scope, ids[owner], kind.name, stat, kind.unit, STATUSES[status]),
-                *(*numbers[:3], confidence, observed, version, suspect, why, *numbers[3:]),
-            )
-            results.append(Result(*fields))
+                shown, times = (numbers[count:], 1) if sums else (numbers, readings)
+            mean, lo, hi = shown[0] * times, shown[1] * times, shown[2] * times
+            result = Result(
+                start, end, scope, name, kind, stat, unit, state, mean, lo, hi,
+                confidence, observed, version, suspect, why,
+            )  # fmt: skip
+            if count > 3:
+                result.likely_lo, result.likely_hi = shown[3] * times, shown[4] * times
+            results.append(result)
     return results
+
+
+def _labels_of(kinds: Kinds, channel: int, stats: Sequence[str]) -> tuple[str, str, list[Any]]:
+    """The channel's kind and unit, and those of `stats` that it has."""
+    kind, leq = kinds[channel], is_leq(channel)
+    its = [stat for stat in stats if (stat == "leq") == leq and not (stat == "sum" and kind.derived)]
+    return kind.name, kind.unit, its
+
+
+def results_in(entry: Entry, values: Values, stats: Sequence[str]) -> list[Result]:
+    layout = entry.index.layout
+    periods = [(layout.timing.start_s(entry.window), layout.timing.close_s(entry.window))] * len(values.owner)
+    return results_of(entry.index.ids[values.scope], layout.kinds, periods, values, stats)
 
 
 def fragment(
@@ -120,9 +145,7 @@ def fragment(
         return (arrow_fragment if form == "arrow" else csv_rows)(
             table_of_values(index, entry.window, values, stats)
         )
-    timing = index.layout.timing
-    periods = [(timing.start_s(entry.window), timing.close_s(entry.window))] * len(values.owner)
-    results = results_of(index.ids[scope], index.layout.kinds, periods, values, stats)
+    results = results_in(entry, values, stats)
     if form == "json":
         return items(results)
     owners = zip(values.owner.tolist(), values.channel.tolist(), strict=True)

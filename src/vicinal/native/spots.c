@@ -122,7 +122,8 @@ static PyObject *kriging_weights(PyObject *module, PyObject *const *args, Py_ssi
 /* The figures of `places.compiled_rows.Figures`, in its order. */
 typedef struct {
     double pooled, unit, reach, room_max, own_width, spacing_in_sources, low, high, is_root;
-    double resolution, step, steps, negligible, mean_steps, knee;
+    double half[2], unlike_room, stretch;
+    double resolution, step, steps, negligible, mean_steps, knee, stretched;
 } Figures;
 
 /* One channel of one window. The arrays are those of `places.compiled_rows.CompiledField`. */
@@ -156,7 +157,9 @@ static double stepped(const Figures *figures, double value) {
 }
 
 typedef struct {
-    double mean, sd, passed; /* The first two are on the model's scale. */
+    double mean, sd;  /* On the model's scale, as is the next. */
+    double apart[2]; /* How far the lowest and the highest of the nearest neighbours are from the mean. */
+    double passed;
     int32_t source;
 } Kriged;
 
@@ -178,6 +181,10 @@ static Kriged krige(const Field *field, const Around *around) {
         double term = weight * field->passing[around->sensor[i]];
         scatter += apart * apart * weight;
         kriged.passed += term;
+        if (i < field->figures->stretched) {
+            double from_mean = field->values[around->sensor[i]] - kriged.mean;
+            kriged.apart[from_mean > 0] = fmax(kriged.apart[from_mean > 0], fabs(from_mean));
+        }
         if (term > chief) chief = term, kriged.source = field->shape[around->sensor[i]];
     }
     const Figures *figures = field->figures;
@@ -188,23 +195,36 @@ static Kriged krige(const Field *field, const Around *around) {
 /* `transforms.ROOT` is 0.4, so a power of 1 / ROOT is a square times a square root. */
 static double unrooted(double base) { return base * base * sqrt(base); }
 
+/* Widens `sd` as `unsampled.widened` does, and gives each side's share of it, in steps. */
+static void widen(const Figures *figures, Kriged *kriged, double slope, double *shares) {
+    double sides[2];
+    for (int side = 0; side < 2; side++) {
+        double own = hypot(kriged->sd * figures->half[side], figures->unlike_room / slope);
+        sides[side] = fmax(own, figures->stretch * kriged->apart[side]) / figures->half[side];
+    }
+    kriged->sd = fmax(sides[0], sides[1]);
+    double skew = clipped(trunc(log(sides[1] / sides[0]) / log(figures->step)), -figures->steps, figures->steps);
+    shares[skew < 0] = pow(figures->step, -fabs(skew));
+}
+
 static void fill_row(const Field *field, Kriged kriged, double nearest, float *mean, float *sd, float *bound,
                      float *likely) {
     const Figures *figures = field->figures;
-    double real = kriged.mean, slope = 1, lean = 0;
-    if (figures->is_root && kriged.mean > 0) {
-        double base = 1 + kriged.mean * (0.4 / figures->knee);
+    double real = kriged.mean, base = 1, shares[] = {1, 1};
+    bool rooted = figures->is_root && kriged.mean > 0;
+    if (rooted) {
+        base += kriged.mean * (0.4 / figures->knee);
         real = figures->knee * (unrooted(base) - 1);
-        slope = base * sqrt(base);
-        lean = kriged.sd * (0.4 / figures->knee) / base;
     }
+    double slope = base * sqrt(base);
+    if (figures->stretch) widen(figures, &kriged, slope, shares);
     *sd = rounded_up(kriged.sd * slope);
     int exponent;
     frexp(*sd / figures->mean_steps, &exponent);
     double grid = ldexp(1, exponent - 1);
     *mean = clipped(rint(real / grid) * grid, figures->low, figures->high);
 
-    lean = stepped(figures, lean);
+    double lean = stepped(figures, rooted ? kriged.sd * (0.4 / figures->knee) / base : 0);
     double least = figures->room_max ? stepped(figures, figures->room_max / kriged.sd) / figures->room_max : 0;
     double passed = kriged.passed / *sd, share = (int)clipped(4 - nearest * figures->spacing_in_sources, 0, 2) / 2.0;
     if (passed > figures->negligible * figures->own_width)
@@ -214,8 +234,9 @@ static void fill_row(const Field *field, Kriged kriged, double nearest, float *m
     const float *outer = field->curves + CURVE * kriged.source, *inner = field->likely_curves + CURVE * kriged.source;
     for (int knot = 0; knot < CURVE; knot++) {
         double theirs[] = {inner[knot] + (outer[knot] - inner[knot]) * share, inner[knot]};
+        double usual = field->quantiles[knot] * shares[knot / KNOTS];
         for (int range = 0; range < 2; range++) {
-            double quantile = clipped(least * field->rooms[CURVE * range + knot], field->quantiles[knot], INFINITY);
+            double quantile = clipped(least * field->rooms[CURVE * range + knot], usual, INFINITY);
             double bent = clipped(1 + (knot < KNOTS ? -quantile : quantile) * lean, 0, INFINITY);
             double own = (unrooted(bent) - 1) * 0.4 / lean, other = passed * theirs[range];
             (range ? likely : bound)[knot] = rounded_up(sqrt(own * own + other * other));

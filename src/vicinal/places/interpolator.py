@@ -107,7 +107,7 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
 
 
 def rows_in(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
-    """`native/spots.c` has a twin of this, for large networks."""
+    """`native/spots.c` has a twin of this."""
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
     # Where the nearest sensor is unknown, the spot is so for the same reason.
     reason = field.sensors.reason.take(spots.near[0])

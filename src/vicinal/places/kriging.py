@@ -6,10 +6,10 @@ The weights depend only on positions, and on which sensors have a value. So they
 from itertools import product
 
 import numpy as np
-from scipy.spatial import KDTree
 
 from vicinal import native
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.places.tree import Tree
 
 NEIGHBOURS = 24
 VARIOGRAMS = tuple(product((0.05, 0.3, 1.0, 3.0, 10.0, 40.0), (1.0, 1.6)))
@@ -21,10 +21,10 @@ AT_ONCE = 256
 class Neighbourhoods:
     """Arrays are (NEIGHBOURS, spots), nearest first. No spot's figures depend on the other spots."""
 
-    def __init__(self, tree: KDTree, spots: Floats, hidden_within: float = -1.0) -> None:
+    def __init__(self, tree: Tree, spots: Floats, hidden_within: float = -1.0) -> None:
         """Lengths are in spacings. A spot uses no sensor as near to it as `hidden_within`."""
-        self._sensors, self._spots = np.ascontiguousarray(tree.data), np.ascontiguousarray(spots)
-        away, near = tree.query(spots, range(1, min(NEIGHBOURS + (hidden_within >= 0), tree.n) + 1))
+        self._sensors, self._spots = tree.points, np.ascontiguousarray(spots)
+        away, near = tree.nearest(spots, NEIGHBOURS + (hidden_within >= 0))
         self.away: Floats = np.ascontiguousarray(away.T, np.float32)
         self.near: Ints = np.ascontiguousarray(near.T)
         self._allowed = self.away > hidden_within

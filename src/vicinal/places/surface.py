@@ -16,6 +16,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.spread import CONFIDENCES
 from vicinal.places import hot_spots
 from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods
+from vicinal.places.tree import Tree
 
 HIDDEN_MIN, HIDDEN_MAX = 5, 1500
 SAME_SPOT = 0.02
@@ -49,11 +50,11 @@ class Network:
 
     def __init__(self, xyz_m: Floats) -> None:
         self.spacing_m = _spacing_m(xyz_m)
-        self.tree = KDTree(xyz_m / self.spacing_m)
+        self.tree = Tree(xyz_m / self.spacing_m)
         count = min(len(xyz_m), HIDDEN_MAX)
-        self.sample: Ints = self.tree.indices[np.arange(count) * len(xyz_m) // count]
+        self.sample: Ints = KDTree(self.tree.points).indices[np.arange(count) * len(xyz_m) // count]
         """The sensors that are hidden in turn. They are spread evenly."""
-        self.hidden = Neighbourhoods(self.tree, self.tree.data[self.sample], SAME_SPOT)
+        self.hidden = Neighbourhoods(self.tree, self.tree.points[self.sample], SAME_SPOT)
 
     def around(self, xyz_m: Floats) -> Neighbourhoods:
         return Neighbourhoods(self.tree, xyz_m / self.spacing_m)

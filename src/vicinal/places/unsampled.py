@@ -4,6 +4,8 @@ By the rule of three, a sort that none of n sensors shows can still be 3 in n of
 its own lasts, so such a spot would lie outside its bound for good. `journal/places.md` has the trials.
 """
 
+import math
+
 import numpy as np
 from scipy.special import stdtrit
 
@@ -25,6 +27,15 @@ def share(surface: Surface) -> float:
     return max(3 / surface.hidden - TOLERATED, 0)
 
 
+def room(surface: Surface) -> float:
+    """In margins of the kind."""
+    return HALF_WIDTH * math.sqrt(share(surface)) / 3
+
+
+def stretch(surface: Surface) -> float:
+    return STRETCH * min(math.sqrt(share(surface) / (1 - CONFIDENCE_DEFAULT)), 1)
+
+
 def widened(
     surface: Surface, spots: Neighbourhoods, at: Ints, mean: Floats, sd: Floats, margin: Floats
 ) -> Floats:
@@ -33,9 +44,11 @@ def widened(
     Such a spot may read a third of the kind's `margin` from its neighbours, as a sound sensor may. And where
     they differ, it may have more of what sets one of them apart.
     """
-    unlike, half = share(surface), offsets_at(surface.quantiles, CONFIDENCE_DEFAULT)[:, None]
+    half = offsets_at(surface.quantiles, CONFIDENCE_DEFAULT)[:, None]
     known = surface.known[near := spots.near[:, at]]
     apart = (surface.values[near] - mean) * (known & (known.cumsum(axis=0) <= NEAREST))
-    stretch = STRETCH * min(np.sqrt(unlike / (1 - CONFIDENCE_DEFAULT)), 1)
-    own = np.hypot(sd * half, HALF_WIDTH * np.sqrt(unlike) * margin / 3)
-    return np.asarray(np.maximum(own, stretch * np.array([-apart.min(axis=0), apart.max(axis=0)])) / half)
+    own, theirs = (
+        np.hypot(sd * half, room(surface) * margin),
+        np.array([-apart.min(axis=0), apart.max(axis=0)]),
+    )
+    return np.asarray(np.maximum(own, stretch(surface) * theirs) / half)

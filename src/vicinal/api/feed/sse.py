@@ -46,6 +46,7 @@ ASIDE_S = 5.0
 RETURN_S = 1.0
 """Likewise for a present cell, which only a partial stream goes without."""
 RESUME_S = 0.1
+BEHIND_WINDOWS = 3
 
 Item = TypeVar("Item")
 Scope = tuple[int, int, set[str]]
@@ -94,6 +95,8 @@ class _Feed:
         self._scope = _scope(node, interest)
         """As it was when the stream began."""
         self._configurations = 0
+        self._quick = False
+        """Whether the reader has taken its last large event quickly."""
         self._partial = flag_of(request, "partial")
         self._unavailable: list[str] | None = None
         resumed, start = (
@@ -164,6 +167,8 @@ class _Feed:
         async def next_event() -> tuple[int, list[bytes]]:
             while True:
                 owed = await subscription.next()
+                if owed and self._may_be_slow(*owed):
+                    await node.limits.transfers.await_trial()
                 if entry := owed and await node.reads.window(*owed, interest.detail):
                     return entry.serial, await _event(node, entry, interest, self._members())
                 subscription.advance()
@@ -175,6 +180,11 @@ class _Feed:
             subscription.advance(serial)
             self._place = subscription.place
             await self._emit(parts)
+
+    def _may_be_slow(self, cell: str, window: int) -> bool:
+        """A slow reader of whole windows falls behind, to ones that no other reader shares."""
+        whole = self._interest.detail and not self._interest.names
+        return whole and not self._quick and window < self._node.reads.newest_heard_of(cell) - BEHIND_WINDOWS
 
     async def _with_heartbeats(self, work: Coroutine[Any, Any, Item]) -> Item:
         if not self.response.prepared:
@@ -209,7 +219,8 @@ class _Feed:
 
     async def _emit(self, parts: list[bytes]) -> None:
         mark = cursor.encode(self._node.site.id, self._place)
-        await write(self._request, self.response, [b"id: %b\n" % mark, *parts, b"\n\n"])
+        quick = await write(self._request, self.response, [b"id: %b\n" % mark, *parts, b"\n\n"])
+        self._quick = self._quick if quick is None else quick
 
 
 async def _unconfirmed(node: ReadNode, cells: list[str]) -> dict[str, Unavailable]:

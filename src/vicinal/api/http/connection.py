@@ -6,21 +6,21 @@ answers the rest. A request whose end is not plain to see is the connection's la
 
 import asyncio
 import itertools
+import math
 import re
 import socket
 import time
 from collections import OrderedDict
 from contextlib import suppress
-from functools import partial
-from typing import Any, cast
+from typing import cast
 
 from aiohttp import web
 from aiohttp.abc import AbstractAccessLogger
 
-from vicinal.api.http import admission, fastpath
+from vicinal.api.http import admission, fastpath, turns
+from vicinal.api.http.lane import Asked, Lane
 from vicinal.api.http.poller import Poller
 from vicinal.api.node import ReadNode
-from vicinal.api.query.entry import Entry
 from vicinal.core.errors import InputError
 from vicinal.rpc.tls import TlsLayer
 
@@ -47,6 +47,8 @@ class Connections:
     def __init__(self, node: ReadNode, server: web.Server) -> None:
         self.node = node
         self.server = server
+        self.private = node.site.settings.is_private_trial()
+        self.lane = Lane(node)
         self.poller = Poller(node.reads.quorum)
         self.open: OrderedDict[Connection, None] = OrderedDict()
         """The one that was last heard from is at the end."""
@@ -77,6 +79,7 @@ class Connections:
         for connection in list(self.open):
             connection.hang_up()
         self.poller.close()
+        self.lane.close()
 
     def add(self, connection: "Connection") -> None:
         """Past the limit it closes the one that has been idle longest, or else the new one."""
@@ -98,10 +101,10 @@ class Connection(asyncio.Protocol):
     def __init__(self, port: Connections) -> None:
         self.busy = False
         """A request is being answered."""
+        self.eager = False
+        """That request came hard upon the last answer."""
         self._port = port
         self._aiohttp: web.RequestHandler | None = None
-        self._reading: asyncio.Future[Any] | None = None
-        """The fast path's."""
         self._buffer = b""
         self._body_left = 0
         self._polled: int | None = None
@@ -109,7 +112,8 @@ class Connection(asyncio.Protocol):
         self._unsent = 0
         """How much there was when the stall was dated."""
         self._last = self._ended = self._paused = False
-        self._heard_s = self._answered_s = self._began_s = time.monotonic()
+        self._heard_s = self._began_s = time.monotonic()
+        self._answered_s = -math.inf
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -121,9 +125,6 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._forget()
-        if self._reading:
-            self._reading.cancel()
-            self._end_read()
         if self._aiohttp:
             self._aiohttp.connection_lost(exc)
 
@@ -149,6 +150,8 @@ class Connection(asyncio.Protocol):
         self._heard_s = time.monotonic()
         if not self._buffer:
             self._began_s = self._heard_s
+            if not (self.busy or self._body_left or self in port.stalled) and self._take_quickly(data):
+                return
         self._keep(self._buffer + data)
         self._take_next()
         if len(self._buffer) > READ_AHEAD_BYTES:
@@ -242,21 +245,31 @@ class Connection(asyncio.Protocol):
             self._keep(b"")
             error = InputError(f"a request's URL and headers may take {admission.HEAD_BYTES_MAX >> 10} KiB")
             self.busy = self._last = True
-            self._transport.write(fastpath.refusal(error))
+            self._transport.write(fastpath.refusal(error)[1])
             self.answered()
         elif self._ended:
             self._transport.close()
         elif self._paused:
             self._resume_reading()
 
+    def _take_quickly(self, data: bytes) -> bool:
+        """Passes the data to the lane, if it is one whole request of the fast path."""
+        if self._transport.is_closing() or not (read := fastpath.parse(data, self._port.private)):
+            return False
+        self._mark_busy()
+        self._last = read.sender.last
+        if self._polled is None and not (self._last or self._paused or self._ended):
+            self._start_polling()
+        self._port.lane.add(Asked(read, self._remote, self._began_s, self._send), self.eager)
+        return True
+
+    def _mark_busy(self) -> None:
+        self.busy, self.eager = True, self._began_s - self._answered_s < turns.PAUSE_S
+
     def _take(self, head: bytes) -> None:
-        self.busy = True
-        if read := fastpath.parse(head):
-            self._last = read.last
-            if self._polled is None and not (self._last or self._paused or self._ended):
-                self._start_polling()
-            self._begin_read(read)
+        if self._take_quickly(head):
             return
+        self._mark_busy()
         if self._polled is not None:
             self._resume_reading()
         if framing := [b"".join(field) for field in _FRAMING.findall(head)]:
@@ -278,43 +291,7 @@ class Connection(asyncio.Protocol):
         if self._aiohttp and body:
             self._aiohttp.data_received(body)
 
-    def _begin_read(self, read: fastpath.Read) -> None:
-        """Admits a read and starts it.
-
-        A refusal is sent at once, so that it costs far less than an answer.
-        """
-        node = self._port.node
-        if refusal := fastpath.admit(node, read, self._remote):
-            self._transport.write(refusal)
-            asyncio.get_running_loop().call_soon(self.answered)
-        elif likely := fastpath.guess(node, read):
-            self._reading = node.reads.quorum.confirm(likely[0].is_newest)
-            self._reading.add_done_callback(partial(self._confirmed, read, *likely))
-        else:
-            self._reading = asyncio.create_task(self._read(read))
-
-    def _confirmed(
-        self, read: fastpath.Read, entry: Entry, body: bytes, holds: "asyncio.Future[bool]"
-    ) -> None:
-        if self._reading is not holds:
-            return
-        if holds.result() and entry.has_its_floor():
-            self._send(fastpath.success(self._port.node, read, body, self._began_s))
-        else:
-            self._port.node.reads.doubt(entry)
-            self._reading = asyncio.create_task(self._read(read))
-
-    async def _read(self, read: fastpath.Read) -> None:
-        self._send(await fastpath.answer(self._port.node, read, self._began_s))
-
     def _send(self, answer: bytes) -> None:
-        self._end_read()
         if not self._transport.is_closing():
             self._transport.write(answer)
             self.answered()
-
-    def _end_read(self) -> None:
-        """Gives back the read's place, even if its task never began."""
-        if self._reading:
-            self._reading = None
-            self._port.node.limits.requests.__exit__()

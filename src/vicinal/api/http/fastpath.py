@@ -1,4 +1,4 @@
-"""Answers the commonest reads without aiohttp, which saves a third of their cost.
+"""The requests and answers of the commonest reads, without aiohttp, which would triple their cost.
 
 Only a plain request is taken. Any other goes to aiohttp untouched, so this is no second HTTP parser: what it
 does not recognise, it need not understand.
@@ -14,89 +14,73 @@ from typing import NamedTuple, cast
 from urllib.parse import unquote
 
 from vicinal.api.http import middleware
-from vicinal.api.http.params import SELECTORS, parse_selection
+from vicinal.api.http.params import SELECTORS
 from vicinal.api.http.routing import CSV, JSON
-from vicinal.api.node import ReadNode
-from vicinal.api.query.entry import Entry
-from vicinal.api.routes.latest import likely_body, newest_body
+from vicinal.api.query.requests import Spot
 from vicinal.core.errors import VicinalError
 
 REQUEST_BYTES_MAX = 4096
-REQUEST = re.compile(
-    rb"GET /v1/(district|sensor)s/([\w.~%-]+)(?:\?([\w.,=&]+))? HTTP/1\.1\r\n"
-    rb"((?:[A-Za-z0-9-]+: [ -~]*\r\n)+)\r\n"
-)
-ROUTES = {"district": "/v1/districts/{id}", "sensor": "/v1/sensors/{id}"}
-UNUSUAL = {"content-length", "transfer-encoding", "upgrade", "expect", "origin"}
+OWNER = re.compile(rb"GET /v1/(district|sensor)s/([\w.~%-]+)(?:\?([\w.,=&]+))?")
+POINT = re.compile(rb"GET /v1/point\?lat=(-?\d{1,2}(?:\.\d+)?)&lon=(-?\d{1,3}(?:\.\d+)?)(?:&([\w.,=&]+))?")
+FIELDS = re.compile(rb"(?:[A-Za-z0-9-]+: [ -~]*\r\n)+\r\n")
+ROUTES = {"district": "/v1/districts/{id}", "sensor": "/v1/sensors/{id}", "point": "/v1/point"}
+UNUSUAL = {"content-length", "transfer-encoding", "upgrade", "expect"}
 ANSWER = b"HTTP/1.1 %b\r\nContent-Length: %d\r\nDate: %b\r\n%b%b\r\n%b"
 FIXED = "".join(f"{n}: {v}\r\n" for n, v in {"Content-Type": JSON, **middleware.HEADERS}.items()).encode()
-CLOSE = b"Connection: close\r\n"
+
+Query = tuple[str | None, ...]
+"""The `SELECTORS`."""
 
 
-class Read(NamedTuple):
-    scope: str
-    name: str
-    query: tuple[str | None, ...]
-    """The `SELECTORS`."""
+class Sender(NamedTuple):
+    """What a request's headers say."""
+
     authorization: str
     host: str
     last: bool
     """The reader has asked to close the connection afterwards."""
+    replies: bytes
+    """The header lines that they add to the answer."""
 
 
-def parse(head: bytes) -> Read | None:
-    return _parse(head) if len(head) <= REQUEST_BYTES_MAX else None
+class Read(NamedTuple):
+    scope: str
+    subject: str | Spot
+    query: Query
+    sender: Sender
 
 
-def admit(node: ReadNode, read: Read, address: str) -> bytes | None:
-    """Takes a place among `limits.requests`, or else returns the refusal."""
-    try:
-        node.limits.admit(middleware.identify(node, read.authorization, address, read.host))
-        node.limits.requests.__enter__()
-    except VicinalError as error:
-        return _refuse(node, read, error, 0.0)
-    return None
-
-
-async def answer(node: ReadNode, read: Read, began_s: float) -> bytes:
-    try:
-        selection = parse_selection(node.catalog.kinds, *read.query)
-        body = await newest_body(node, read.scope, read.name, selection)
-    except Exception as error:
-        return _refuse(node, read, error, time.monotonic() - began_s)
-    return success(node, read, body, began_s)
-
-
-def guess(node: ReadNode, read: Read) -> tuple[Entry, bytes] | None:
-    """The likely body, and the entry that must be confirmed first. With None, or if it is not, `answer`."""
-    try:
-        return likely_body(node, read.scope, read.name, parse_selection(node.catalog.kinds, *read.query))
-    except Exception:  # `answer` meets it again, and reports it.
+def parse(head: bytes, private: bool) -> Read | None:
+    """`private` is as in `middleware.add_headers`."""
+    target, _, fields = head.partition(b" HTTP/1.1\r\n")
+    if len(head) > REQUEST_BYTES_MAX:
         return None
+    subject: str | Spot
+    if match := OWNER.fullmatch(target):
+        scope, subject = match[1].decode(), unquote(match[2].decode())
+        if "\N{REPLACEMENT CHARACTER}" in subject:
+            return None
+    elif match := POINT.fullmatch(target):
+        scope, subject = "point", (float(match[1]), float(match[2]))
+        if abs(subject[0]) > 90 or abs(subject[1]) > 180:
+            return None
+    else:
+        return None
+    query, sender = _query(match[3]), _sender(fields, private)
+    return Read(scope, subject, query, sender) if query and sender else None
 
 
-def success(node: ReadNode, read: Read, body: bytes, began_s: float) -> bytes:
-    node.traffic.count(ROUTES[read.scope], 200, time.monotonic() - began_s)
-    return _response(b"200 OK", FIXED, body, read.last)
+def success(body: bytes, sender: Sender) -> bytes:
+    return ANSWER % (b"200 OK", len(body), _date(int(time.time())), FIXED, sender.replies, body)
 
 
-def refusal(error: VicinalError) -> bytes:
-    """The answer to a request that cannot be parsed. It ends the connection."""
-    return _response(*_refusal_parts(error)[1:], True)
-
-
-def _refuse(node: ReadNode, read: Read, error: Exception, took_s: float) -> bytes:
-    node.note_failure(error)
+def refusal(error: Exception, replies: bytes = b"Connection: close\r\n") -> tuple[int, bytes]:
+    """The status, and the whole answer."""
     known = isinstance(error, VicinalError)
-    status, *parts = (
+    status, line, headers, body = (
         _known_refusal(cast(Hashable, type(error)), str(error)) if known else _refusal_parts(error)
     )
-    node.traffic.count(ROUTES[read.scope], status, took_s)
-    return _response(parts[0], parts[1], parts[2], read.last)
-
-
-def _response(status: bytes, headers: bytes, body: bytes, last: bool) -> bytes:
-    return ANSWER % (status, len(body), _date(int(time.time())), headers, CLOSE if last else b"", body)
+    return status, ANSWER % (line, len(body), _date(int(time.time())), headers, replies, body)
 
 
 @lru_cache(maxsize=1)
@@ -111,33 +95,34 @@ def _known_refusal(kind: type[Exception], detail: str) -> tuple[int, bytes, byte
 
 def _refusal_parts(error: Exception) -> tuple[int, bytes, bytes, bytes]:
     response = middleware.refusal_for(error, "a read of the newest results")
-    headers = "".join(f"{n}: {v}\r\n" for n, v in (dict(response.headers) | middleware.HEADERS).items())
+    headers = _lines(dict(response.headers) | middleware.HEADERS)
     status = f"{response.status} {HTTPStatus(response.status).phrase}"
-    return response.status, status.encode(), headers.encode(), cast(bytes, response.body)
+    return response.status, status.encode(), headers, cast(bytes, response.body)
 
 
-@lru_cache(maxsize=4096)
-def _parse(head: bytes) -> Read | None:
-    if not (match := REQUEST.fullmatch(head)) or not (headers := _headers(match[4])):
-        return None
-    pairs = [pair.partition("=")[::2] for pair in match[3].decode().split("&")] if match[3] else []
-    query = dict(pairs)
-    if len(query) < len(pairs) or query.keys() - SELECTORS:
-        return None
-    try:
-        name = unquote(match[2], errors="strict")
-    except UnicodeDecodeError:
-        return None
-    return Read(match[1].decode(), name, tuple(map(query.get, SELECTORS)), *headers)
+def _lines(headers: dict[str, str]) -> bytes:
+    return "".join(f"{name}: {value}\r\n" for name, value in headers.items()).encode()
 
 
 @lru_cache(maxsize=256)
-def _headers(lines: bytes) -> tuple[str, str, bool] | None:
-    """The authorization, the host, and whether the connection is to close. None unless they are plain."""
-    fields = [line.split(": ", 1) for line in lines.decode().splitlines()]
+def _query(text: bytes | None) -> Query | None:
+    pairs = [pair.partition("=")[::2] for pair in text.decode().split("&")] if text else []
+    query = dict(pairs)
+    return None if len(query) < len(pairs) or query.keys() - SELECTORS else tuple(map(query.get, SELECTORS))
+
+
+@lru_cache(maxsize=1024)
+def _sender(lines: bytes, private: bool) -> Sender | None:
+    """None unless the headers are plain."""
+    if not FIELDS.fullmatch(lines):
+        return None
+    fields = [line.split(": ", 1) for line in lines.decode().splitlines()[:-1]]
     headers = {name.lower(): value.strip() for name, value in fields}
     connection = headers.get("connection", "keep-alive").lower()
     plain = len(headers) == len(fields) and "host" in headers and UNUSUAL.isdisjoint(headers)
     if not plain or CSV in headers.get("accept", "") or connection not in ("keep-alive", "close"):
         return None
-    return headers.get("authorization", ""), headers["host"], connection == "close"
+    replies, last = middleware.cross_origin(private, headers.get("origin")), connection == "close"
+    if last:
+        replies["Connection"] = "close"
+    return Sender(headers.get("authorization", ""), headers["host"], last, _lines(replies))

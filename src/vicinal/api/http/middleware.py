@@ -9,6 +9,7 @@ from functools import lru_cache
 
 from aiohttp import web
 
+from vicinal.api.http import admission
 from vicinal.api.http.params import CONFIDENCE
 from vicinal.api.http.routing import Route, json_response
 from vicinal.api.node import ReadNode
@@ -63,12 +64,17 @@ async def _answer(
     if route.monitoring:
         gate = node.limits.admit_monitor(reader)
     else:
-        node.limits.admit(reader)
+        await node.limits.turns.take(reader, _is_eager(request))
+        node.limits.rates.admit(reader, admission.READS_PER_S)
         gate = node.limits.requests
     if request.query_string:
         _check_names(request, repeatable)
     with gate:
         return await route.handler(node, request)
+
+
+def _is_eager(request: web.Request) -> bool:
+    return bool(request.transport and getattr(request.transport.get_protocol(), "eager", False))
 
 
 def identify(node: ReadNode, authorization: str, address: str, host: str) -> str:
@@ -139,9 +145,15 @@ async def add_headers(private: bool, request: web.Request, response: web.StreamR
     headers = response.headers
     for name, value in HEADERS.items():
         headers.setdefault(name, value)
-    origin = request.headers.get("Origin")
     if private and headers["Cache-Control"] != HEADERS["Cache-Control"]:
         headers.add("Vary", "Origin")
-    if origin is not None and (not private or _LOCAL_ORIGIN.fullmatch(origin)):
-        headers["Access-Control-Allow-Origin"] = origin if private else "*"
-        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Rest"
+    headers.update(cross_origin(private, request.headers.get("Origin")))
+
+
+def cross_origin(private: bool, origin: str | None) -> dict[str, str]:
+    if origin is None or (private and not _LOCAL_ORIGIN.fullmatch(origin)):
+        return {}
+    return {
+        "Access-Control-Allow-Origin": origin if private else "*",
+        "Access-Control-Expose-Headers": "Link, Retry-After, Vicinal-Rest",
+    }

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -125,7 +126,6 @@ async def serve(
         upstream.answer_with(partial(_answer, node))
         on_listening(partial(_drain, acceptor, connections))
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(node.limits.watch_lag())
             tasks.create_task(connections.sweep())
             for job in (_look_after, _pass_on_commits, builder.keep_built):
                 tasks.create_task(_keep_running(job, node))
@@ -235,7 +235,8 @@ async def _look_after(node: ReadNode) -> None:
     await _load_other_cells(node)
     while True:
         for _ in range(GC_SKIPS_MAX + 1):
+            before_s = time.thread_time()
             await asyncio.sleep(GC_S)
-            if node.limits.busy_share < GC_BUSY_SHARE:
+            if time.thread_time() - before_s < GC_BUSY_SHARE * GC_S:
                 break
         gc.collect()  # A dead cycle may hold a large buffer.

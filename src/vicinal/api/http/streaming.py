@@ -30,19 +30,24 @@ async def send(
     return response
 
 
-async def write(request: web.Request, response: web.StreamResponse, parts: Sequence[bytes]) -> None:
-    """Sends the parts. Raises `ConnectionError` if the reader has gone, or was dropped for taking nothing."""
+async def write(request: web.Request, response: web.StreamResponse, parts: Sequence[bytes]) -> bool | None:
+    """Sends the parts, and returns whether the reader took them quickly. None if they are too small to tell.
+
+    Raises `ConnectionError` if the reader has gone, or was dropped for being slow.
+    """
     if sum(map(len, parts)) <= PIECE_BYTES:
         await response.prepare(request)
-        return await response.write(b"".join(parts))
-    shared = request.app[LIMITS]
-    with shared.sending(parts):  # It may refuse, so it comes before the status is sent.
+        await response.write(b"".join(parts))
+        return None
+    shared, break_off = request.app[LIMITS], request.transport.abort if request.transport else None
+    with shared.transfers.sending(parts, break_off) as transfer:  # It may refuse, so the status comes after.
         await response.prepare(request)
         for piece in _pieces(parts):
             async with shared.pieces:
                 await asyncio.sleep(0)
             await response.write(piece)
-    return None
+            transfer.sent += len(piece)
+        return not transfer.is_slow()
 
 
 async def stream(request: web.Request, media: str, pages: AsyncIterator[bytes]) -> web.StreamResponse:
@@ -70,7 +75,7 @@ async def _gathered(shared: admission.Limits, pages: AsyncIterator[bytes]) -> li
                     f"an answer of over {admission.GATHERED_BYTES_MAX >> 20} MiB needs HTTP/1.1; ask for "
                     "less, or give nginx `proxy_http_version 1.1`"
                 )
-            held.enter_context(shared.sending([page]))
+            held.enter_context(shared.transfers.sending([page]))
     return parts
 
 

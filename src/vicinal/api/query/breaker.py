@@ -37,15 +37,15 @@ class Breaker:
         return self._refusal is not None
 
     @contextmanager
-    def share(self, free: float) -> Iterator[None]:
-        """Holds a place for a reader. A cell gets as many as the node has `free`, so some always stay so."""
+    def share(self, free: float, readers: int = 1) -> Iterator[None]:
+        """Holds places for readers. A cell gets as many as the node has `free`, so some always stay so."""
         if self._waiting > free:
             raise Unavailable(f"{self._waiting} readers are already waiting for cell {self._cell}")
-        self._waiting += 1
+        self._waiting += readers
         try:
             yield
         finally:
-            self._waiting -= 1
+            self._waiting -= readers
 
     async def check(self) -> None:
         """Raises `Unavailable` while the circuit is open."""

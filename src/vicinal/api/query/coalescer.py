@@ -32,6 +32,8 @@ class Coalescer(Generic[Key, Result]):
     ) -> None:
         self.on_gathered: Callable[[], None] = lambda: None
         """Called when several readers have waited out the gathering."""
+        self.on_beginning: Callable[[], None] = lambda: None
+        """Called just before each call, to `include` the keys of the readers that it was told to `expect`."""
         self._call = call
         self.gather_s = gather_s
         self._waiting: dict[Key, list[asyncio.Future[Result]]] = {}
@@ -42,16 +44,24 @@ class Coalescer(Generic[Key, Result]):
         self._joined = self._served = 0
 
     def join(self, key: Key) -> "asyncio.Future[Result]":
+        self.expect()
+        return self.include(key)
+
+    def expect(self, hurried: bool = False) -> None:
+        """Plans a call for one more reader."""
         loop = asyncio.get_running_loop()
-        future: asyncio.Future[Result] = loop.create_future()
         now_s = loop.time()
         if self._joined or self._running:
             self._overlap_s = now_s
-        self._waiting.setdefault(key, []).append(future)
         self._joined += 1
-        if self._joined in (1, self._served):
+        if hurried or self._joined in (1, self._served):
             back = self._joined == self._served and not self._running and now_s - self._ended_s < RETURN_S
-            self._plan(loop, now_s, hurried=back)
+            self._plan(loop, now_s, hurried or back)
+
+    def include(self, key: Key) -> "asyncio.Future[Result]":
+        """Adds a key to the next call, but plans none."""
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._waiting.setdefault(key, []).append(future)
         return future
 
     def flush(self) -> None:
@@ -62,6 +72,7 @@ class Coalescer(Generic[Key, Result]):
 
     def close(self) -> None:
         self._waiting.clear()
+        self._joined = 0
         for call in self._running:
             call.cancel()
 
@@ -75,12 +86,13 @@ class Coalescer(Generic[Key, Result]):
             self._planned_s = due_s
 
     def _begin(self, loop: asyncio.AbstractEventLoop, gathered: bool) -> None:
-        waiting, self._waiting, self._planned, self._planned_s = self._waiting, {}, None, math.inf
+        self._planned, self._planned_s, self._began_s = None, math.inf, loop.time()
         self._served, self._joined = self._joined, 0
+        self.on_beginning()
+        waiting, self._waiting = self._waiting, {}
         if gathered and self._served > 1:
             self.on_gathered()
         if wanted := {key: futures for key, futures in waiting.items() if not all(map(_is_done, futures))}:
-            self._began_s = loop.time()
             self._running.add(call := asyncio.ensure_future(self._call(list(wanted))))
             call.add_done_callback(partial(self._end, wanted))
 
@@ -100,7 +112,7 @@ class Coalescer(Generic[Key, Result]):
                 else:
                     future.set_result(call.result()[place])
         self._ended_s = call.get_loop().time()
-        if self._waiting:
+        if self._joined:
             self._plan(call.get_loop(), self._ended_s)
 
 

@@ -29,6 +29,7 @@ from vicinal.api.query.requests import (
     Floor,
     Heavy,
     Mark,
+    NewestPoints,
     Point,
     Pulse,
     Records,
@@ -177,6 +178,21 @@ class Coordinator:
             self.doubt(likely)
         return await self._join(cell, None, detail)
 
+    def newest_in_round(self, cell: str, detail: bool, readers: int) -> Awaitable[Entry | None]:
+        """`newest` for several readers. Call it as a round begins, and it needs no other."""
+        likely = self.likely.get((cell, detail))
+        holds = self.quorum.rounds.include(likely.is_newest) if likely else None
+
+        async def confirmed() -> Entry | None:
+            if likely and holds:
+                if await holds and likely.has_its_floor():
+                    return likely
+                self.doubt(likely)
+            with self.share(cell, readers - 1):
+                return await self._join(cell, None, detail)
+
+        return confirmed()
+
     async def newest_of(self, cells: list[str], detail: bool = False) -> dict[str, Entry | None]:
         """The `newest` of each cell. Those that have not changed cost no task."""
         entries: list[Entry | None] = [self.likely.get((cell, detail)) for cell in cells]
@@ -223,6 +239,10 @@ class Coordinator:
             await self.ask(cell, Records(window)) if site.archive and site.level >= 2 else None
         )
         return kept
+
+    def newest_heard_of(self, cell: str) -> int:
+        """A window, or zero. It is a hint, and not confirmed."""
+        return self._newest_windows.get(cell, 0)
 
     def rebuilt_before(self, cell: str) -> int:
         return self._catalog.site.rebuilt_before(cell)
@@ -310,7 +330,7 @@ class Coordinator:
 
         With a `turn`, it begins that many replicas further on.
         """
-        with self._share(cell):
+        with self.share(cell):
             return await self._ask_if_sound(cell, request, turn)
 
     async def _ask_if_sound(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
@@ -365,7 +385,7 @@ class Coordinator:
             raise refusal from None
         if request.is_confirmed():
             breaker.succeeded()
-        if not isinstance(request, Pulse | Heavy | FetchEvicted | Records | Point):
+        if not isinstance(request, Pulse | Heavy | FetchEvicted | Records | Point | NewestPoints):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())
@@ -373,7 +393,8 @@ class Coordinator:
         return answer
 
     def _sources_for(self, cell: str, request: AnyRequest, turn: int, optional: bool) -> list[str]:
-        if isinstance(request, Point):  # All nodes ask one replica, so that only that one keeps the weights.
+        # All nodes ask one replica for points, so that only that one keeps the weights.
+        if isinstance(request, Point | NewestPoints):
             return sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
         first, *others = self._sources(cell, turn)
         return [first, *(each for each in others if not (optional and self.quorum.lags(each)))]
@@ -424,11 +445,11 @@ class Coordinator:
         if await self._ask_replicas(cell, Floor()) < self._catalog.site.span(cell)[1]:
             await self._ask_replicas(cell, Fetch(None, False))
 
-    def _share(self, cell: str) -> contextlib.AbstractContextManager[None]:
-        """A site's only cell has no other to leave room for."""
+    def share(self, cell: str, readers: int = 1) -> contextlib.AbstractContextManager[None]:
+        """Holds places for readers that wait. A site's only cell has no other to leave room for."""
         plans = self._catalog.site.plans
         alone = len(plans) == len(plans[0].cells) == 1
-        return self._breaker(cell).share(math.inf if alone else self._limits.requests.free)
+        return self._breaker(cell).share(math.inf if alone else self._limits.requests.free, readers)
 
     async def _find_whole_cells(self, _: list[None]) -> list[list[str]]:
         """Those of this node's cells that have no floor, by one question to its replicas."""
@@ -461,7 +482,7 @@ class Coordinator:
                 return [await self._fetch(cell, window, any(details))] * len(details)
 
             rounds = self._rounds[cell, window] = Coalescer(fetch, WINDOW_GATHER_S)
-        with self._share(cell):
+        with self.share(cell):
             return await rounds.join(detail)
 
     async def _fetch(self, cell: str, window: int | None, detail: bool) -> Entry | None:

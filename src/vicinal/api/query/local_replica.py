@@ -29,6 +29,7 @@ from vicinal.api.query.requests import (
     Floor,
     HourTables,
     Mark,
+    NewestPoints,
     Piece,
     Point,
     Pulse,
@@ -84,7 +85,7 @@ class LocalReplica:
         disk: Executor,
         workers: Workers,
         series_seen: LRUCache[Hashable, Rows],
-        points: Callable[[str, Point], Awaitable[bytes | None]],
+        points: Callable[[str, Point | NewestPoints], Awaitable[bytes | None]],
     ) -> None:
         self.cell = cell
         self.workers = workers
@@ -125,7 +126,7 @@ class LocalReplica:
             raise Unavailable(f"cell {self.cell} has just been rebuilt; try again")
         return answer
 
-    async def _point(self, request: Point) -> bytes | None:
+    async def _point(self, request: Point | NewestPoints) -> bytes | None:
         return await self._points(self.cell, request)
 
     def _highest_floor(self) -> int:
@@ -412,6 +413,7 @@ class LocalReplica:
         Floor: _floor,
         Readable: _readable,
         Point: _point,
+        NewestPoints: _point,
         Pulse: _pulse,
         Serials: _serials,
         Spans: _confirmed_spans,

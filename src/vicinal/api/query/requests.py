@@ -17,6 +17,10 @@ Mark = tuple[int, int]
 """A window and its serial."""
 Piece = tuple[int, int]
 """Windows [first, end)."""
+Spot = tuple[float, float]
+"""Latitude and longitude."""
+CELLS_PREPARED_MAX = 32
+"""A node keeps the kriging weights of so many cells."""
 
 
 class Stored(msgspec.Struct, array_like=True, frozen=True):
@@ -208,7 +212,20 @@ class Point(Request, frozen=True, tag="Point"):
     patience_s: ClassVar[float] = 2.0
     deadline_s: ClassVar[float] = 15.0
     window: int | None
-    spot: tuple[float, float]
+    spot: Spot
+    selection: Selection
+
+    def before_any(self) -> None:
+        return None
+
+
+class NewestPoints(Request, frozen=True, tag="NewestPoints"):
+    """What `Point` gives for each spot, as lines, in a Zstandard frame. From level 4."""
+
+    answer: ClassVar[Any] = bytes | None
+    patience_s: ClassVar[float] = Point.patience_s
+    deadline_s: ClassVar[float] = Point.deadline_s
+    spots: list[Spot]
     selection: Selection
 
     def before_any(self) -> None:
@@ -230,4 +247,5 @@ AnyRequest = (
     | HourTables
     | Records
     | Point
+    | NewestPoints
 )

@@ -1,6 +1,7 @@
 """The newest results of districts and sensors. Most reads come here."""
 
 import itertools
+from collections.abc import Awaitable
 from functools import partial
 from typing import Any
 
@@ -18,6 +19,7 @@ from vicinal.api.query import first
 from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
+from vicinal.core.arrays import Ints
 from vicinal.core.estimates import Reason
 from vicinal.core.groups import pole_gateways
 from vicinal.core.groups import shown as shown_gateway
@@ -116,15 +118,26 @@ async def newest_body(node: ReadNode, scope: str, name: str, selection: Selectio
     return b'{"results":[%b]}' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
 
 
-def likely_body(node: ReadNode, scope: str, name: str, selection: Selection) -> tuple[Entry, bytes] | None:
-    """What `newest_body` would give if the entry is still the newest of its cell."""
+def newest_cell(node: ReadNode, scope: str, name: str) -> str | None:
+    """The one cell of the last plan that has had this id. None if there are several, or it is unknown."""
     homes = node.catalog.homes(scope, name)
-    if len(homes) > 1 and node.site.span(homes[0]) == node.site.span(homes[1]):
-        return None
-    entry = node.reads.likely.get((homes[0], scope == "sensor")) if homes else None
-    if entry and (fragment := owner_fragment(node, entry, scope, name, selection)):
-        return entry, b'{"results":[%b]}' % fragment
-    return None
+    several = len(homes) > 1 and node.site.span(homes[0]) == node.site.span(homes[1])
+    return homes[0] if homes and not several else None
+
+
+def newest_bodies(
+    node: ReadNode, cell: str, scope: str, names: list[str], selection: Selection
+) -> Awaitable[list[bytes]]:
+    """The `newest_body` of each id, or none where the cell has no rows. Call it as a round begins."""
+    newest = node.reads.newest_in_round(cell, scope == "sensor", len(names))
+
+    async def bodies() -> list[bytes]:
+        if not (entry := await newest):
+            return [b""] * len(names)
+        fragments = owner_fragments(node, entry, scope, names, selection)
+        return [each and b'{"results":[%b]}' % each for each in fragments]
+
+    return bodies()
 
 
 async def entries_of(node: ReadNode, scope: str, name: str, at: str | None = None) -> list[Entry]:
@@ -153,13 +166,21 @@ async def entries_of(node: ReadNode, scope: str, name: str, at: str | None = Non
 
 
 def owner_fragment(node: ReadNode, entry: Entry, scope: str, name: str, selection: Selection) -> bytes:
-    key = (entry.key, selection, scope, name)
-    if (made := node.owner_rows.get(key)) is None:
-        if len(node.owner_rows) >= OWNERS_KEPT:
-            node.owner_rows.clear()
-        values = _values(node, entry, scope, selection, entry.index.rows_of(scope, name, selection))
-        made = node.owner_rows[key] = rows.fragment(entry, values, selection.stats)
-    return made
+    return owner_fragments(node, entry, scope, [name], selection)[0]
+
+
+def owner_fragments(
+    node: ReadNode, entry: Entry, scope: str, names: list[str], selection: Selection
+) -> list[bytes]:
+    made, way = node.owner_rows, (entry.key, selection, scope)
+    if len(made) >= OWNERS_KEPT:
+        made.clear()
+    if new := {name: list[rows.Result]() for name in names if (way, name) not in made}:
+        values = _values(node, entry, scope, selection, entry.index.rows_named(scope, new, selection))
+        for result in rows.results_in(entry, values, selection.stats):
+            new[result.id].append(result)
+        made.update({(way, name): rows.items(results) for name, results in new.items()})
+    return [made[way, name] for name in names]
 
 
 async def _newest_entries(
@@ -173,13 +194,12 @@ async def _newest_entries(
     raise NotPublished("no window has been published yet")
 
 
-def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, places: list[int]) -> Values:
+def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, chosen: Ints) -> Values:
     """A few rows' values.
 
     Once a block has been asked often in one way, all its rows are worked out at once.
     """
     key = entry.key, scope, selection.confidence, selection.view, selection.likely
-    chosen = np.array(places, np.intp)
     known = node.values.get(key) or 0
     if isinstance(known, int):
         if known < len(entry.index.owner[scope]) // ROWS_AN_ASK:

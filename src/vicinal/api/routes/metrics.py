@@ -81,9 +81,11 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
     scrape.add("moving_cells", "The site's cells with a replica that is moving", len(pool.moving()))
     scrape.add("spares", "The site's spares, but for dead ones", len(set(pool.spares) - set(pool.out)))
     scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
-    scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
+    scrape.add("read_lag_seconds", "How long a read waits for its turn", node.limits.lag_s)
     scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)
     scrape.add("connections_shed_total", "Reset before their handshake", node.limits.shed)
+    dropped = node.limits.transfers.broken_off
+    scrape.add("slow_readers_dropped_total", "Disconnected to make room for others", dropped)
     scrape.add("borrowed_answers_total", "Answers fetched from other nodes", node.reads.borrowed)
     registry.register(node.traffic)
     ProcessCollector(registry=registry)

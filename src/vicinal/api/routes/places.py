@@ -1,18 +1,24 @@
 """Any spot's results, and the people at listed places."""
 
+from collections.abc import Awaitable
+from typing import cast
+
 import msgspec
+import zstandard
 from aiohttp import web
 
 from vicinal.api.http.params import KIND, LIKELY, STAT, confidence_of, format_of, selection_of
 from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
-from vicinal.api.query.requests import Point
+from vicinal.api.query.entry import Entry
+from vicinal.api.query.requests import CELLS_PREPARED_MAX, NewestPoints, Point, Spot
 from vicinal.api.routes.excerpts import format_param
 from vicinal.api.routes.latest import AT
 from vicinal.api.rows import PointResults
 from vicinal.core.errors import InputError
 from vicinal.places.exposure import Exposure, exposures
+from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotPublished
 from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
@@ -20,6 +26,8 @@ from vicinal.site.plan import Plan
 DEGREES = {"lat": 90, "lon": 180}
 CELLS_ALONE_MAX = 8
 """On a site with more cells, a point is worked out where its cell is held, so no node prepares all."""
+CROWD = 4
+"""With so many points in one round, any replica of a cell works them out."""
 
 
 class Exposures(msgspec.Struct):
@@ -29,14 +37,54 @@ class Exposures(msgspec.Struct):
 async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
     format_of(request, ("json",))
     spot, selection = spot_of(request), selection_of(request, node.catalog.kinds)
-    window, plans = _when(node, request)
+    body = await point_body(node, spot, selection, request.query.get("at"))
+    return web.Response(body=body, content_type=JSON)
+
+
+async def point_body(node: ReadNode, spot: Spot, selection: Selection, at: str | None = None) -> bytes:
+    window, plans = _when(node, at)
     for plan in plans:
         cell = await node.points.cell_of([cell.id for cell in plan.cells], spot)
-        shared = len(plan.cells) > CELLS_ALONE_MAX and node.site.level >= 2
-        ask = node.reads.ask if shared else node.point
+        ask = node.reads.ask if _is_shared(node, plan) else node.point
         if body := await ask(cell, Point(window, spot, selection)):
-            return web.Response(body=body, content_type=JSON)
-    raise _not_published(request)
+            return cast(bytes, body)
+    raise _not_published(at)
+
+
+def newest_cells(node: ReadNode, spots: list[Spot]) -> list[str | None]:
+    """Each spot's cell in the last plan, or None where it is not known at once."""
+    return node.points.cells_of([cell.id for cell in node.site.plans[-1].cells], spots)
+
+
+def newest_bodies(
+    node: ReadNode, cell: str, spots: list[Spot], selection: Selection, among: int
+) -> Awaitable[list[bytes]]:
+    """The `point_body` of each spot of a cell, or none. Call it as a round begins.
+
+    They are `among` so many that arrived together. A crowd is cheaper to serve here than to pass on.
+    """
+    plan, nothing = node.site.plans[-1], [b""] * len(spots)
+
+    async def work_out(newest: Awaitable[Entry | None]) -> list[bytes]:
+        entry = await newest
+        return await node.points.answers(entry, spots, selection) if entry else nothing
+
+    async def pass_on() -> list[bytes]:
+        if node.site.level < 4:
+            return nothing
+        with node.reads.share(cell, len(spots) - 1):
+            lines = await node.reads.ask(cell, NewestPoints(spots, selection))
+        return zstandard.decompress(lines).split(b"\n") if lines else nothing
+
+    if _is_shared(node, plan):
+        held = [each.id for each in plan.cells if node.name in node.site.cell(each.id).replicas]
+        if among < CROWD or cell not in held or len(held) > CELLS_PREPARED_MAX:
+            return pass_on()
+    return work_out(node.reads.newest_in_round(cell, True, len(spots)))
+
+
+def _is_shared(node: ReadNode, plan: Plan) -> bool:
+    return len(plan.cells) > CELLS_ALONE_MAX and node.site.level >= 2
 
 
 async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -44,13 +92,13 @@ async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
     kinds, district = selection_of(request, node.catalog.kinds).kinds, request.match_info.get("id")
     confidence = confidence_of(request) if "confidence" in request.query else None
     homes = None if district is None else await node.reads.homes("district", district)
-    window, plans = _when(node, request)
+    window, plans = _when(node, at := request.query.get("at"))
     for plan in plans:
         cells = [cell.id for cell in plan.cells if homes is None or cell.id in homes]
         if cells and all(entries := await gather(node.reads.block(cell, window) for cell in cells)):
             break
     else:
-        raise _not_published(request)
+        raise _not_published(at)
     found: list[Exposure] = []
     for entry in filter(None, entries):
         settings = node.site.of_cell(entry.cell, entry.summary.configuration).settings
@@ -59,7 +107,7 @@ async def exposure(node: ReadNode, request: web.Request) -> web.StreamResponse:
     return json_response(Exposures([each for each in found if district in (None, each.district)]))
 
 
-def spot_of(request: web.Request) -> tuple[float, float]:
+def spot_of(request: web.Request) -> Spot:
     return _degrees(request, "lat"), _degrees(request, "lon")
 
 
@@ -71,16 +119,15 @@ def _degrees(request: web.Request, name: str) -> float:
     return degrees
 
 
-def _when(node: ReadNode, request: web.Request) -> tuple[int | None, list[Plan]]:
+def _when(node: ReadNode, at: str | None) -> tuple[int | None, list[Plan]]:
     """The window, or None for the newest, and the plans that may have it, the likeliest first."""
-    if "at" not in request.query:
+    if at is None:
         return None, node.site.plans[::-1]
-    window = node.site.settings.timing.window_at(time_s(request.query["at"], "at"))
+    window = node.site.settings.timing.window_at(time_s(at, "at"))
     return window, [node.site.plan_at(window)]
 
 
-def _not_published(request: web.Request) -> NotPublished:
-    at = request.query.get("at")
+def _not_published(at: str | None) -> NotPublished:
     return NotPublished(
         "no window has been published yet" if at is None else f"no window is published at {at}"
     )
