@@ -94,7 +94,7 @@ class StandIn:
         self, name: str, digest: int, token: str, node: str, port: int, reports: list[bytes]
     ) -> None:
         self.name, self.digest, self.token, self.node, self.port = name, digest, token, node, port
-        self.reports, self.known, self.answered_s = reports, {"schedule": 0}, 0.0
+        self.reports, self.known, self.answered_s = reports, {"schedule": 1}, 0.0
 
     def batch(self, window: int, sent_s: float, **fields: float) -> bytes:
         lent = decode_report(self.reports[(self.digest + window) % len(self.reports)])
