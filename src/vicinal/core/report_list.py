@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from vicinal.core.errors import InputError
 from vicinal.core.layout import Layout
 from vicinal.core.report import Report, decode_report
+from vicinal.core.report_columns import Columns
 
 
 class ReportList(list[bytes]):
@@ -15,14 +16,24 @@ class ReportList(list[bytes]):
         self.reports: list[Report] = []
         self.gateways: list[int] = []
         """Each one's place in the layout."""
+        self._columns: Columns | None = None
+
+    @classmethod
+    def of(cls, layout: Layout, bodies: Iterable[bytes]) -> tuple["ReportList", list[bytes]]:
+        """Also returns what `add` does. A list that is already for this layout is not copied."""
+        if isinstance(bodies, ReportList) and bodies.layout is layout:
+            return bodies, []
+        listed = cls(layout)
+        return listed, listed.add(bodies)
+
+    @property
+    def columns(self) -> Columns:
+        self._columns = self._columns or Columns(self.reports, self.layout.timing.readings)
+        return self._columns
 
     def add(self, bodies: Iterable[bytes]) -> list[bytes]:
         """Returns those that cannot be read, or were made for another roster."""
-        if isinstance(bodies, ReportList) and bodies.layout is self.layout:
-            self.extend(bodies)
-            self.reports += bodies.reports
-            self.gateways += bodies.gateways
-            return []
+        self._columns = None
         others, index, digests = [], self.layout.city.gateway_index, self.layout.roster_digests
         for body in bodies:
             try:
@@ -40,4 +51,4 @@ class ReportList(list[bytes]):
 
     def rewrite(self, place: int, body: bytes) -> None:
         """The new report must be for the same roster."""
-        self[place], self.reports[place] = body, decode_report(body)
+        self[place], self.reports[place], self._columns = body, decode_report(body), None

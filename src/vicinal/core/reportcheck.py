@@ -15,7 +15,8 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import CODES, Kinds
-from vicinal.core.report import Report, has_part, part_filled, part_type
+from vicinal.core.report import Report, has_part, part_type
+from vicinal.core.report_columns import Columns, floats
 from vicinal.core.roster import MEANS_FORMAT, Roster
 from vicinal.core.timing import HOUR_S, TIME_S_MAX, Timing
 
@@ -53,17 +54,16 @@ def find_faults(
         except InputError as error:
             faults[place] = str(error)
     if places := [place for place in range(len(reports)) if place not in faults]:
-        arrays = _Arrays([reports[at] for at in places], [rosters[at].kinds for at in places], kind_table)
+        columns = Columns([reports[at] for at in places], timing.readings)
+        arrays = _Arrays(columns, [rosters[at].kinds for at in places], kind_table)
         arrays.check(timing.readings)
         faults |= {places[at]: fault for at, fault in arrays.faults.items()}
     return faults
 
 
-def out_of_range(
-    reports: list[Report], kinds: list[bytes], timing: Timing, kind_table: Kinds
-) -> dict[int, Ints]:
+def out_of_range(columns: Columns, kinds: list[bytes], timing: Timing, kind_table: Kinds) -> dict[int, Ints]:
     """By its place in the list, each sound report's sensors whose figures their kind's range rules out."""
-    return _Arrays(reports, kinds, kind_table).out_of_range(timing.readings) if reports else {}
+    return _Arrays(columns, kinds, kind_table).out_of_range(timing.readings) if kinds else {}
 
 
 def check_origin(report: Report, facts: RosterFacts) -> None:
@@ -119,30 +119,29 @@ def _are_heard(listed: bytes, report: Report) -> bool:
 class _Arrays:
     """The sensors of reports whose form is right, end to end."""
 
-    def __init__(self, reports: list[Report], kinds: list[bytes], kind_table: Kinds) -> None:
+    def __init__(self, columns: Columns, kinds: list[bytes], kind_table: Kinds) -> None:
         self.faults: dict[int, str] = {}
-        self._reports = reports
+        self._columns, self._reports = columns, columns.reports
         self._kinds = np.frombuffer(b"".join(kinds), np.uint8).astype(np.intp)
-        self._owners = np.arange(len(reports)).repeat(list(map(len, kinds)))
+        self._owners = np.arange(len(kinds)).repeat(list(map(len, kinds)))
         """For each sensor, the place of its report."""
         self._has_leq = has_leq(kind_table)[self._kinds]
         self._low, self._high = limits_of(kind_table).T
 
     def check(self, readings: int) -> None:
-        reports, owners = self._reports, self._owners
-        counts = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
+        columns, owners, counts = self._columns, self._owners, self._columns.counts
         self._blame(
             owners[counts > readings], f"the report counts more than {readings} readings of one sensor"
         )
-        heard, means = counts > 0, _floats([report.means for report in reports])
+        heard, means = counts > 0, columns.means
         self._blame(owners[_impossible(means, heard)], _IMPOSSIBLE)
-        at, leqs = self._has_leq.nonzero()[0], _floats([report.leqs for report in reports])
+        at, leqs = self._has_leq.nonzero()[0], columns.leqs
         self._blame(owners[at[_impossible(leqs, heard[at])]], _IMPOSSIBLE)
-        part = part_filled(reports, counts, readings).nonzero()[0]
+        part = columns.part_filled.nonzero()[0]
         self._check_covariances(part)
         self._check_leq_sds(part[self._has_leq[part]])
-        if any(given := [bool(report.parts) for report in reports]):
-            self._check_parts((has_part(counts, readings) & np.array(given)[owners]).nonzero()[0], readings)
+        if columns.has_parts.any():
+            self._check_parts((has_part(counts, readings) & columns.has_parts[owners]).nonzero()[0], readings)
 
     def _check_parts(self, sensors: Ints, readings: int) -> None:
         kind, fields = part_type(readings), [report.parts for report in self._reports]
@@ -158,25 +157,24 @@ class _Arrays:
         self._blame(self._owners[sensors[wrong | ~parts["periods"].any(axis=1)]], _IMPOSSIBLE)
 
     def out_of_range(self, readings: int) -> dict[int, Ints]:
-        reports, owners = self._reports, self._owners
+        columns, owners = self._columns, self._owners
         low, high = self._low[self._kinds], self._high[self._kinds]
         sd_max = 2 * (high.astype(float) - low)
-        means, leqs = _floats([each.means for each in reports]), _floats([each.leqs for each in reports])
+        means, leqs = columns.means, columns.leqs
         outside, at = (means < low) | (means > high), self._has_leq.nonzero()[0]
         outside[at] |= (leqs < low[at]) | (leqs > high[at])
-        counts = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
-        if any(given := [bool(each.parts) for each in reports]):
-            at = (has_part(counts, readings) & np.array(given)[owners]).nonzero()[0]
-            parts = np.frombuffer(b"".join([each.parts for each in reports]), part_type(readings))
+        if columns.has_parts.any():
+            at = (has_part(columns.counts, readings) & columns.has_parts[owners]).nonzero()[0]
+            parts = columns.parts
             outside[at] |= np.fmin(parts["mean"], parts["leq"]) < low[at]
             outside[at] |= np.fmax(parts["mean"], parts["leq"]) > high[at]
-        part = part_filled(reports, counts, readings).nonzero()[0]
+        part = columns.part_filled.nonzero()[0]
         at = part[self._has_leq[part]]
-        outside[at] |= _floats([each.leq_sds for each in reports]) > sd_max[at]
+        outside[at] |= columns.leq_sds > sd_max[at]
         triangles = owners[part] * CODES + self._kinds[part]
         at, triangles = part[triangles.argsort(kind="stable")], np.sort(triangles)
         row_lengths = 1 + np.arange(len(at)) - triangles.searchsorted(triangles)
-        variances = _floats([each.covariance for each in reports])[row_lengths.cumsum() - 1]
+        variances = columns.covariance[row_lengths.cumsum() - 1]
         outside[at] |= variances > sd_max[at] ** 2
         return {place: outside[owners == place].nonzero()[0] for place in set(owners[outside].tolist())}
 
@@ -212,7 +210,7 @@ class _Arrays:
             self._blame((~fits).nonzero()[0], _MISFIT)
             fields = [field for field, fit in zip(fields, fits, strict=True) if fit]
         with np.errstate(invalid="ignore"):  # A signalling NaN.
-            return _floats(fields).astype(float), fits[owners]
+            return floats(fields).astype(float), fits[owners]
 
     def _blame(self, places: Ints, fault: str) -> None:
         for place in places.tolist():
@@ -226,10 +224,6 @@ def _surely_definite(numbers: Floats, sizes: Ints, ends: Ints) -> Bools:
     with np.errstate(invalid="ignore"):
         sure[two] = (first > 0) & (first * second > 1.000001 * both * both)
     return sure
-
-
-def _floats(fields: list[bytes]) -> Floats:
-    return np.frombuffer(b"".join(fields), "<f4")
 
 
 def _impossible(values: Floats, heard: Bools) -> Bools:

@@ -8,7 +8,8 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, has_part, part_filled, part_type, received_counts
+from vicinal.core.report import Report, has_part
+from vicinal.core.report_columns import Columns
 from vicinal.core.report_list import ReportList
 from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block, Parts
@@ -182,10 +183,10 @@ class Received:
         `relayed` reports come from a gateway that had the sensors at another time. Where a sensor's own
         gateway calls it whole, they can only widen its bound, whichever comes first.
         """
-        listed = ReportList(self.indices.layout)
-        skipped, gateways, reports = len(listed.add(bodies)), listed.gateways, listed.reports
+        listed, others = ReportList.of(self.indices.layout, bodies)
+        skipped, gateways, reports = len(others), listed.gateways, listed.reports
         if len(set(gateways)) == len(gateways) and {report.window for report in reports} == {window}:
-            self._merge(np.array(gateways), reports, calibration, halo, relayed)
+            self._merge(np.array(gateways), listed.columns, calibration, halo, relayed)
             return skipped
         if found := [
             each for each in zip(gateways, listed, reports, strict=True) if each[2].window == window
@@ -206,14 +207,13 @@ class Received:
         rank = np.arange(len(found)) - np.searchsorted(gateways, gateways)
         for number in range(rank.max() + 1):
             chosen = np.flatnonzero(rank == number)
-            self._merge(
-                gateways[chosen], [found[at][2] for at in chosen.tolist()], calibration, halo, relayed
-            )
+            columns = Columns([found[at][2] for at in chosen.tolist()], self.indices.readings)
+            self._merge(gateways[chosen], columns, calibration, halo, relayed)
 
     def _merge(
         self,
         gateways: Ints,
-        reports: Sequence[Report],
+        columns: Columns,
         calibration: GainsAndOffsets | None,
         halo: bool,
         relayed: bool,
@@ -221,12 +221,11 @@ class Received:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
         indices = self.indices
         sensors, sizes = indices.members(gateways), indices.gateway_size[gateways]
-        count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
-        inexact = part_filled(reports, count, indices.readings)
-        received = received_counts(reports)
+        reports, rare, count = columns.reports, columns.rare, columns.counts
+        inexact, received = columns.part_filled, columns.received_counts()
         fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank(sensors)
         heeded = count > 0
-        if any(report.periods_s for report in reports):
+        if any(report.periods_s for report in rare.values()):
             periods_s = b"".join([report.periods_s or bytes(len(report.means)) for report in reports])
             heeded &= np.frombuffer(periods_s, "<u4") == 0
             pairs = zip(gateways.tolist(), reports, strict=True)
@@ -238,7 +237,7 @@ class Received:
         rivals = None
         if relayed or (not halo and self.relayed.any()):
             meeting = heeded & has_part(count, indices.readings) & (self.relayed[sensors] != relayed)
-            placed = np.repeat([bool(report.parts) for report in reports], sizes)
+            placed = columns.has_parts.repeat(sizes)
             self._note_unplaced(sensors[meeting], placed[meeting])
         if relayed:
             heeded, rivals = self._admit_relayed(sensors, heeded, received)
@@ -250,7 +249,7 @@ class Received:
             self.made_up[gateways] |= marks & np.logical_or.reduceat(fuller, np.cumsum(sizes) - sizes)
 
         with_leq = np.flatnonzero(indices.has_leq.take(sensors))
-        mean, leq = _floats([r.means for r in reports]), _floats([r.leqs for r in reports])
+        mean, leq = columns.means, columns.leqs
         gain = None
         if calibration:
             gain, offset = calibration[0][sensors], calibration[1][sensors]
@@ -264,12 +263,12 @@ class Received:
             part = np.flatnonzero(inexact)
             if len(part) or self.sd.any() or self.leq_sd.any():
                 sd = np.zeros(len(sensors), np.float32)
-                sd[part] = self._merge_errors(reports, sizes, sensors, fuller, part, gain)
-                self._note_parts(reports, sensors, heeded, (count, received, sd), calibration)
+                sd[part] = self._merge_errors(columns, sizes, sensors, fuller, part, gain)
+                self._note_parts(columns, sizes, sensors, heeded, (count, received, sd), calibration)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]
         self.extra[taken], self.suspect[taken] = (received - count)[kept], False
         self.leq[sensors[with_leq[kept_leq]]] = leq[kept_leq]
-        if marked := [at for at, report in enumerate(reports) if report.suspects or report.rejected]:
+        if marked := [at for at, report in rare.items() if report.suspects or report.rejected]:
             flagged, rejected = _marks(reports, marked, sizes)
             self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
         if rivals is not None and room is not None and len(at := np.flatnonzero(rivals & (room > 0))):
@@ -316,23 +315,21 @@ class Received:
 
     def _note_parts(
         self,
-        reports: Sequence[Report],
+        columns: Columns,
+        sizes: Ints,
         sensors: Ints,
         heeded: Bools,
         figures: tuple[Ints, Ints, Floats],
         calibration: GainsAndOffsets | None,
     ) -> None:
         """`figures` are each sensor's count, what its gateway has received, and its error."""
-        if not any(given := [bool(report.parts) for report in reports]):
+        if not columns.has_parts.any():
             return
-        (count, received, sd), sizes = figures, np.array([len(report.counts) // 2 for report in reports])
-        at = np.flatnonzero(has_part(count, self.indices.readings) & np.repeat(given, sizes))
-        parts = np.frombuffer(
-            b"".join([report.parts for report in reports]), part_type(self.indices.readings)
-        )
-        at, parts = at[heeded[at]], parts[heeded[at]]
+        count, received, sd = figures
+        at = np.flatnonzero(has_part(count, self.indices.readings) & columns.has_parts.repeat(sizes))
+        at, parts = at[heeded[at]], columns.parts[heeded[at]]
         gain, offset = (each[sensors[at]] for each in calibration) if calibration else (1, 0)
-        flagged, _ = _marks(reports, [place for place, each in enumerate(reports) if each.suspects], sizes)
+        flagged, _ = _marks(columns.reports, list(columns.rare), sizes)
         self.parts.append(
             Parts(
                 sensor=sensors[at].astype(np.int32),
@@ -348,7 +345,7 @@ class Received:
 
     def _merge_errors(
         self,
-        reports: Sequence[Report],
+        columns: Columns,
         sizes: Ints,
         sensors: Ints,
         fuller: Bools,
@@ -365,11 +362,11 @@ class Received:
         if len(part):
             group = np.searchsorted(np.cumsum(sizes), part, "right") * 256 + indices.layout.city.kind[filled]
             pair = np.where(fuller[part], indices.sensor_pair[filled], indices.pairs)
-            triangles = _floats([report.covariance for report in reports])
+            triangles = columns.covariance
             sd[:], variance = _read_triangles(
                 triangles, group, pair, indices.pairs, None if gain is None else gain[part]
             )
-            leq_sd[indices.has_leq[filled]] = _floats([report.leq_sds for report in reports])
+            leq_sd[indices.has_leq[filled]] = columns.leq_sds
         self._replace_errors(sensors[fuller], variance)
         new = fuller[part]
         self.sd[filled[new]], self.leq_sd[filled[new]] = rounded_up(sd[new]), rounded_up(leq_sd[new])
@@ -405,10 +402,6 @@ def subset_sd(whole_sd: Floats, sds_of_all: Floats, sds_of_subset: Floats) -> Fl
     Both limits are the triangle inequality, so they hold for any correlation.
     """
     return np.minimum(sds_of_subset, whole_sd + sds_of_all - sds_of_subset)
-
-
-def _floats(parts: list[bytes]) -> Floats:
-    return np.frombuffer(b"".join(parts), "<f4")
 
 
 def _marks(reports: Sequence[Report], marked: list[int], sizes: Ints) -> tuple[Bools, Bools]:

@@ -142,10 +142,9 @@ def in_range(bodies: list[bytes], layout: Layout) -> tuple[list[bytes], dict[str
 
     Also returns those sensors, each with its window. Their gateways went by a wider range.
     """
-    listed, dropped = ReportList(layout), dict[str, int]()
-    listed.add(bodies)
+    (listed, _), dropped = ReportList.of(layout, bodies), dict[str, int]()
     kinds = list(map(layout.roster_kinds.__getitem__, listed.gateways))
-    for at, places in out_of_range(listed.reports, kinds, layout.timing, layout.kinds).items():
+    for at, places in out_of_range(listed.columns, kinds, layout.timing, layout.kinds).items():
         report, roster = listed.reports[at], layout.city.roster(listed.gateways[at])
         keys = [(roster.sensors[place], roster.kinds[place]) for place in places.tolist()]
         listed.rewrite(at, translated(report, roster, roster, layout.timing.readings, layout.kinds, keys))
