@@ -27,3 +27,11 @@ zoneLabel: topology.kubernetes.io/zone
 
 # For the nodes' processes, such as the keys of an archive's bucket.
 envFrom: []
+
+# Hubs are deployed if there is a folder `hub-bundle` too:
+#   vicinal bundle SITE --all-hubs --out CHART/hub-bundle
+# Each has a Service like a node's, to which its host in site.toml must lead.
+hubs:
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+  storageSize: 200Gi

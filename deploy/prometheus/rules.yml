@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the gateways of cell {{ $labels.cell }} are silent."
 
+      - alert: VicinalHubInTrouble
+        expr: min(vicinal_hubs_in_trouble) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A hub is silent or has a problem. `vicinal status` names it."
+
       - alert: VicinalBacklogNotDraining
         expr: sum(vicinal_gateway_backlog_reports) > 100 and sum(delta(vicinal_gateway_backlog_reports[5m])) >= 0
         for: 10m

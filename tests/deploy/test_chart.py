@@ -18,8 +18,10 @@ import pytest
 import yaml
 
 from tests.node.tier import status_of, until
-from tests.site.cities import files_in, vicinal
+from tests.site.cities import country, files_in, vicinal, write_list
+from vicinal.hub.nodes import Nodes
 from vicinal.recording.sensors import write_sensors
+from vicinal.site.hub_file import HubFile
 from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.port_allocation import loopback_addresses, name_nodes, parse_address
 from vicinal.site.site import Site
@@ -153,3 +155,30 @@ def test_it_follows_a_site_that_adds_and_retires_nodes(chart, tmp_path):
     assert (spec["ordinals"]["start"], spec["replicas"]) == (2, 3)
     assert re.findall(r"pod-name: (.*)", template(chart).stdout) == ["city-2", "city-3", "city-4"]
     assert "rotate SITE --node n3" in template(renewed("n3")).stderr
+
+
+def test_hubs_have_a_set_of_their_own_and_a_bundle_with_no_sensor_list(tmp_path):
+    site, chart, listed = tmp_path / "site", tmp_path / "chart", write_list(tmp_path / "list.csv", country())
+    hosts = "--nodes", "a:8400,b:8400,c:8400", "--hubs", "x:8443,y:8443"
+    vicinal("init", site, "--sensors", listed, *hosts)
+    (site / "inputs.toml").write_text('[http]\ncert_file = "inputs/hubs.pem"\n')
+    shutil.copytree(CHART, chart, ignore=shutil.ignore_patterns("*bundle"))
+    vicinal("bundle", site, "--all-nodes", "--out", chart / "bundle")
+    vicinal("bundle", site, "--all-hubs", "--out", chart / "hub-bundle")
+    render(chart)
+    objects = {
+        (each["kind"], each["metadata"]["name"]): each
+        for each in filter(None, yaml.safe_load_all(template(chart).stdout))
+    }
+    spec, of_nodes = (objects["StatefulSet", name]["spec"] for name in ("city-hub", "city"))
+    assert (spec["replicas"], spec["ordinals"]["start"]) == (2, 1) and spec["selector"] != of_nodes[
+        "selector"
+    ]
+    assert [each["port"] for each in objects["Service", "city-h2"]["spec"]["ports"]] == [8443, 9443]
+    pod = spec["template"]["spec"]
+    assert pod["containers"][0]["readinessProbe"]["httpGet"]["scheme"] == "HTTPS"
+    mount_secret(
+        objects["Secret", "city-hub-bundle"], pod["volumes"][0]["secret"], bundle := tmp_path / "etc"
+    )
+    assert not Nodes(HubFile.load(bundle, "h2"), tmp_path / "data").lists.terms
+    assert (bundle / "inputs" / "hubs.token").exists()

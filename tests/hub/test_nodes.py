@@ -133,8 +133,14 @@ def test_a_hub_reports_for_all_groups_follows_edits_shows_in_status_and_can_be_s
     assert hub.post(node="n3") is None and "revoked" in hub.trouble
 
 
-def test_hubs_know_each_other_by_certificate_until_one_is_revoked(world):
+def test_a_hub_with_no_list_waits_for_one_and_knows_its_twin_until_that_is_revoked(world, tmp_path):
     tier, hub, _ = world
+    vicinal("bundle", tier.site.path, "--all-hubs", "--out", tmp_path / "all")
+    bare = Nodes(HubFile.load(tmp_path / "all", "h1"), tmp_path / "empty")
+    hub.run(bare.await_lists())
+    hub.run(bare.close())
+    assert bare.lists == hub.nodes.lists
+
     files = {name: HubFile.load(tier.site.path, name) for name in ("h1", "h2")}
 
     async def caller_with(context):

@@ -44,5 +44,38 @@ They go from the first node that is listed and not revoked to the last, since a 
 
 {{/* The key of a file in the Secret, which has no folders. */}}
 {{- define "vicinal.key" -}}
-{{ trimPrefix "bundle/" . | replace "/" "_" | quote }}
+{{ regexReplaceAll "^(hub-)?bundle/" . "" | replace "/" "_" | quote }}
+{{- end }}
+
+{{- define "vicinal.hubLabels" -}}
+app.kubernetes.io/name: vicinal-hub
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "vicinal.podSecurity" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+imagePullSecrets: {{- toYaml .Values.imagePullSecrets | nindent 2 }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 8400
+  fsGroup: 8400
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* Takes the `labels` of the pods to keep apart, and the `zoneLabel`. */}}
+{{- define "vicinal.spread" -}}
+topologySpreadConstraints:
+  - topologyKey: {{ .zoneLabel }}
+    maxSkew: 1
+    whenUnsatisfiable: DoNotSchedule
+    labelSelector:
+      matchLabels: {{- .labels | nindent 8 }}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector:
+          matchLabels: {{- .labels | nindent 12 }}
 {{- end }}

@@ -20,27 +20,8 @@ spec:
       labels: {{- include "vicinal.labels" . | nindent 8 }}
     spec:
       terminationGracePeriodSeconds: 40
-      automountServiceAccountToken: false
-      enableServiceLinks: false
-      imagePullSecrets: {{- toYaml .Values.imagePullSecrets | nindent 8 }}
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 8400
-        fsGroup: 8400
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
-      topologySpreadConstraints:
-        - topologyKey: {{ .Values.zoneLabel }}
-          maxSkew: 1
-          whenUnsatisfiable: DoNotSchedule
-          labelSelector:
-            matchLabels: {{- include "vicinal.labels" . | nindent 14 }}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {{- include "vicinal.labels" . | nindent 18 }}
+      {{- include "vicinal.podSecurity" . | nindent 6 }}
+      {{- include "vicinal.spread" (dict "labels" (include "vicinal.labels" .) "zoneLabel" .Values.zoneLabel) | nindent 6 }}
       containers:
         - name: node
           image: {{ required "set image to one that was built from deploy/Containerfile" .Values.image | quote }}

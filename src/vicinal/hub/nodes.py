@@ -1,6 +1,8 @@
 """A hub's calls to the central nodes: its batches, and the sensor lists that it goes by."""
 
 import asyncio
+import itertools
+import logging
 import ssl
 from functools import cached_property
 from pathlib import Path
@@ -21,6 +23,8 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.hub_store import ListStore
 from vicinal.site.settings import authority
 
+log = logging.getLogger(__name__)
+RETRY_S = 0.5
 TIMEOUT = aiohttp.ClientTimeout(total=20.0, sock_connect=3.0)
 T = TypeVar("T")
 
@@ -47,6 +51,18 @@ class Nodes:
     @property
     def names(self) -> list[str]:
         return list(self._addresses)
+
+    async def await_lists(self) -> None:
+        """Returns once it has any. If this machine has none, that is when some node answers."""
+        for turn in itertools.count():
+            if self.lists.terms:
+                return
+            try:
+                await self.refresh(self.names[turn % len(self.names)])
+            except Unavailable as error:
+                if turn < len(self.names):
+                    log.warning("waiting for the sensor list: %s", error)
+                await asyncio.sleep(RETRY_S)
 
     def twin_of(self, peercert: dict[str, Any] | None) -> str | None:
         """The other hub that a verified certificate proves, unless it is known to be revoked."""

@@ -10,6 +10,8 @@ import psutil
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.groups import pole_gateways
 from vicinal.live.deployment import Deployment, in_groups
+from vicinal.site import paths
+from vicinal.site.input_secrets import make_secrets
 from vicinal.site.site import Site
 
 GATEWAY_PROCESS_BYTES = 7e6
@@ -30,6 +32,8 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
     with Deployment(site) as deployment:
         for node in nodes:
             deployment.start_node(node)
+        if hubs:
+            make_secrets(path, paths.HUBS)
         for hub in hubs:
             deployment.start_hub(hub.name)
         deployment.start_gateways(groups)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from vicinal.core.groups import is_group, pole_gateways
@@ -63,13 +64,13 @@ def file_in(site: Site, name: str) -> Path | None:
     return next((each.sensor_file.path for each in listed if _file_name(each) == name), None)
 
 
-def lists_of(site: Site, now_s: float) -> HubLists:
-    def locate(name: str) -> Path:
-        path = file_in(site, name)
-        assert path
-        return path
+def path_in(site: Site, name: str) -> Path:
+    """As `file_in`, for a name in the site's own index."""
+    return site.configurations[int(name.partition("-")[0]) - 1].sensor_file.path
 
-    return ListReader(locate).read(index_of(site, now_s))
+
+def lists_of(site: Site, now_s: float) -> HubLists:
+    return ListReader(partial(path_in, site)).read(index_of(site, now_s))
 
 
 class ListReader:

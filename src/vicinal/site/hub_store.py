@@ -7,8 +7,9 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core.errors import Damaged, InputError
+from vicinal.core.errors import Damaged
 from vicinal.core.hub_list import HubIndex, HubLists
+from vicinal.core.report import ChainProof
 from vicinal.site import paths
 from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
 from vicinal.site.hub_file import HubFile
@@ -42,14 +43,16 @@ class ListStore:
         self._reader = ListReader(lambda name: self._find(name) or self._fetched / name)
         given = index_of(self._site, time.time()) if self._site else _read_index(self._bundled)
         own = [each for each in (_read_index(self._fetched), given) if each and each.site == file.site]
+        nodes = tuple((link.name, link.host, link.port) for link in file.nodes)
+        self.index = HubIndex(file.site, 0, 0.0, ChainProof(), (), nodes, ())
+        self.lists = HubLists(0, (), nodes)
+        """It has no terms if this machine has no sound list."""
         for index in sorted(own, key=lambda each: -each.number):
             try:
-                self.index: HubIndex = index
-                self.lists: HubLists = self._reader.read(index)
+                self.index, self.lists = index, self._reader.read(index)
                 return
             except (Damaged, OSError) as error:
                 log.warning("passing over the lists of change %d: %s", index.number, error)
-        raise InputError(f"{folder} has no sound sensor list; copy it again with `vicinal bundle`")
 
     def lacking(self, index: HubIndex) -> list[str]:
         """The files that must be given to `add` before `adopt`."""

@@ -104,8 +104,9 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
     scrape.add("gateways_with_notices", "Gateways that report a trouble of their own", noticed)
     scrape.add("gateways_fallen_back", "Gateways on HTTPS, as their datagrams fail", status.fallen_back)
     for hub in status.hubs:
-        scrape.add("hub_up", "Whether this node hears the hub", not hub.is_silent(), hub=hub.hub)
-        scrape.add("hub_problems", "Its troubles that /v1/status lists", len(hub.problems()), hub=hub.hub)
+        scrape.add("hub_heard", "Whether this node hears the hub", not hub.is_silent(), hub=hub.hub)
+    troubled = sum(bool(hub.problems()) for hub in status.hubs)
+    scrape.add("hubs_in_trouble", "Hubs that are silent, or have a problem", troubled)
     for peer, heard in status.peers.items():
         scrape.add("peer_up", "Whether this node hears the peer", heard, peer=peer)
     for to in status.receivers:

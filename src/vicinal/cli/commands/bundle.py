@@ -22,21 +22,23 @@ def command(
     all_nodes: Annotated[
         bool, typer.Option("--all-nodes", help="One folder on which any node can run, for the Helm chart.")
     ] = False,
+    all_hubs: Annotated[bool, typer.Option("--all-hubs", help="The same for the hubs.")] = False,
 ) -> None:
     """Gather only the files that one node, gateway, hub or reader needs."""
-    from vicinal.site.provisioning.bundle import bundle, bundle_gateways, bundle_nodes
+    from vicinal.site.provisioning.bundle import bundle, bundle_gateways, bundle_hubs, bundle_nodes
     from vicinal.site.site import Site
 
-    if not (all_gateways or all_nodes):
+    if not (everyone := sum((all_gateways, all_nodes, all_hubs))):
         role, name = one_holder(gateway, reader, node, hub)
         bundle(Site.open(site), role, name, out)
         print(f"Wrote {out}. It holds a secret: copy it to the {role} alone, and use it there as SITE.")
-    elif {node, gateway, hub, reader} != {None} or (all_gateways and all_nodes):
+    elif {node, gateway, hub, reader} != {None} or everyone > 1:
         raise InputError(
-            "--all-gateways goes without --gateway, --hub, --reader and --node, and so does --all-nodes"
+            "--all-gateways goes without --gateway, --hub, --reader and --node, "
+            "and so do --all-nodes and --all-hubs"
         )
     elif all_gateways:
         print(f"Wrote {bundle_gateways(Site.open(site), out):,} bundles in {out}. Each holds a secret.")
     else:
-        bundle_nodes(Site.open(site), out)
-        print(f"Wrote {out}. It holds the secrets of every node.")
+        (bundle_hubs if all_hubs else bundle_nodes)(Site.open(site), out)
+        print(f"Wrote {out}. It holds the secrets of every {'hub' if all_hubs else 'node'}.")

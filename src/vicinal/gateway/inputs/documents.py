@@ -22,6 +22,7 @@ USUAL_TIME = re.compile(
 """RFC 3339, which Python reads rightly, and the same with no zone."""
 DOT_NET_TIME = re.compile(r"/Date\((\d{13})([-+]\d{4})?\)/", re.ASCII)
 MODERN_S = 1e9, 4.2e9
+_NAME_KEYS = "value_type", "name", "type", "key", "variable", "parameter"
 _SLASHES = re.compile(r"^(\d{4})/(\d\d)/(\d\d)")
 _UTC = re.compile(r"(?<=\d)(z| ?UTC| ?GMT)$")
 
@@ -44,6 +45,24 @@ def find(document: Any, path: str) -> tuple[Keys, Any] | None:
         if there and (found := find(document[key], ".".join(parts[count:]))):
             return (key, *found[0]), found[1]
     return None
+
+
+def by_name(pairs: list[Any]) -> dict[str, Any] | None:
+    """An array such as [{"name": "pm25", "value": 8}] as an object. None if it is no such array.
+
+    An entry that says more, such as its unit, stays an object. Raises `InputError` if two of a name differ.
+    """
+    found: dict[str, Any] = {}
+    for pair in pairs:
+        keys = (
+            [key for key in _NAME_KEYS if key in pair] if isinstance(pair, dict) and "value" in pair else []
+        )
+        if not (keys and isinstance(name := pair[keys[0]], str)):
+            return None
+        value = pair["value"] if len(pair) == 2 else {key: pair[key] for key in pair if key != keys[0]}
+        if found.setdefault(name, value) != value:
+            raise InputError(f"{name!r:.60} is given twice in one message, with different values")
+    return found
 
 
 def value_at(document: Any, path: str) -> Any:

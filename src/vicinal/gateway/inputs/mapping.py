@@ -10,7 +10,16 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating
-from vicinal.gateway.inputs.documents import Keys, at_keys, find, is_within, path_of, time_in, value_at
+from vicinal.gateway.inputs.documents import (
+    Keys,
+    at_keys,
+    by_name,
+    find,
+    is_within,
+    path_of,
+    time_in,
+    value_at,
+)
 from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
 from vicinal.gateway.inputs.plans import OR_IGNORE, Plan, Planner, Step, doubt_by, doubt_by_topic, sign_in
@@ -23,6 +32,8 @@ TWIN_GAP_MAX = 1.0
 FAILED_DUST = -1.0
 """AirGradient's mark of a failed sensor. It is also a reading that a reference instrument can give."""
 NOTES_MAX = 8
+AT_ARRIVAL = "now"
+"""The time that a weather station with no clock gives."""
 _DUST = "pm25", "pm10"
 _UNIT_NEEDED: tuple[str, object] = "unit", "?"
 _MISSING_NEEDED: tuple[str, object] = "missing", [-1]
@@ -202,7 +213,9 @@ class MappedParser:
             parsed.problems.append(f"{device!r} sent a simulated message")
             return
         start, values = find(document, paths.values) or ((), None)
-        if not isinstance(values, dict):
+        if start and isinstance(values, list) and (named := by_name(values)):
+            at_keys(document, start[:-1])[start[-1]] = values = named
+        elif not isinstance(values, dict):
             raise InputError(
                 f"{device!r} sent no {paths.values!r}: its decoder is missing or failed, "
                 "or the network's filter drops it"
@@ -290,6 +303,8 @@ class MappedParser:
         values = at_keys(document, start)
         if self._names_time or paths.port:
             stamp = self._stamp(parsed, device, document, message)
+            if self._names_time and stamp == AT_ARRIVAL:
+                return Dating(), ()
             dating = self._dater.by_stamp(device, paths.time, stamp, message, is_present=True)
             if self._names_time:
                 return dating, (find(document, paths.time) or ((),))[0]

@@ -11,6 +11,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.units import SAME, Conversion, conversion_of
 from vicinal.core.zones import zone_of
+from vicinal.gateway.inputs.makes import spell_out
 from vicinal.site import paths
 from vicinal.site.input_secrets import (
     FILE_KEYS,
@@ -356,6 +357,7 @@ def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inpu
     """The options win over the file, which need not exist. Its paths are relative to the site's folder."""
     path, table = site_path / paths.INPUTS, read_table(site_path)
     for *_, settings in (sections := sections_of(table)):
+        spell_out(settings)
         for key in settings.keys() & FILE_KEYS:
             settings[key] = str(site_path / str(settings[key]))
     try:

@@ -16,7 +16,7 @@ from vicinal.site.auth.grants import Role, read_grants, read_signed, revoked_cer
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.hub_file import HubFile
-from vicinal.site.hub_index import file_in, index_of
+from vicinal.site.hub_index import index_of, path_in
 from vicinal.site.hub_store import write_index
 from vicinal.site.input_secrets import InputFiles, refuse_shared_secrets
 from vicinal.site.site import Site
@@ -30,7 +30,8 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
         if role is Role.GATEWAY:
             _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials(), _input_files(site))
         elif role is Role.HUB:
-            _hub(site, name, draft)
+            _hubs(site, {name}, draft)
+            _hub_lists(site, draft / paths.HUB_LISTS)
         elif role is Role.NODE:
             _nodes(site, {name}, draft)
         else:
@@ -42,6 +43,15 @@ def bundle_nodes(site: Site, out: Path) -> None:
     _check_tokens(site, Role.NODE, names := holders(site, Role.NODE))
     with new_folder(out) as draft:
         _nodes(site, names, draft)
+
+
+def bundle_hubs(site: Site, out: Path) -> None:
+    """One bundle for all the hubs that are not revoked. It has no sensor list, so that it stays small."""
+    if not (names := holders(site, Role.HUB)):
+        raise InputError(f"{site.path} has no hubs; see `vicinal apply --add-hub`")
+    _check_tokens(site, Role.HUB, names)
+    with new_folder(out) as draft:
+        _hubs(site, names, draft)
 
 
 def bundle_gateways(site: Site, out: Path) -> int:
@@ -113,15 +123,19 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
     _inputs(site, name, draft, inputs)
 
 
-def _hub(site: Site, name: str, draft: Path) -> None:
-    _copy(site, draft, [paths.hub_key(site.path, name)], SECRET)
+def _hubs(site: Site, names: set[str], draft: Path) -> None:
     revoked = read_signed(site.path).merged.revoked_serials()
-    file = msgspec.structs.replace(HubFile.load(site.path, name), revoked=revoked)
-    write_new(paths.hub_file(draft, name), file.encode(), SECRET)
-    write_index(folder := draft / paths.HUB_LISTS, index := index_of(site, time.time()))
-    for listed in {each for term in index.terms for each in term.files}:
-        shutil.copyfile(file_in(site, listed) or "", folder / listed)
+    for name in names:
+        _copy(site, draft, [paths.hub_key(site.path, name)], SECRET)
+        file = msgspec.structs.replace(HubFile.load(site.path, name), revoked=revoked)
+        write_new(paths.hub_file(draft, name), file.encode(), SECRET)
     _inputs(site, paths.HUBS, draft, _input_files(site))
+
+
+def _hub_lists(site: Site, folder: Path) -> None:
+    write_index(folder, index := index_of(site, time.time()))
+    for name in {each for term in index.terms for each in term.files}:
+        shutil.copyfile(path_in(site, name), folder / name)
 
 
 def _inputs(site: Site, name: str, draft: Path, inputs: InputFiles) -> None:
