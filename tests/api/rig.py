@@ -176,6 +176,7 @@ class Protocol:
         del peers[self.node]
         gateways = [GatewayStatus("g0", START_S, 12, ["[bold]its clock is wrong"])]
         counters = {"reports_stored": 5, "link_connections": 2, "link_handshakes": 2, "link_evictions": 0}
+        counters |= {"reports_stored_plain": 4}
         counters |= {"link_datagrams": 3, "link_datagrams_taken": 2, "link_datagrams_shed": 0}
         receivers = [ReceiverStatus("hook", "webhook", "example.org", START_S, None, 0)]
         return NodeStatus(
