@@ -46,9 +46,11 @@ def test_an_outage_and_a_killed_node_break_no_promise(tmp_path):
 def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path, monkeypatch):
     """The late gateway's silence outlasts the stall at both ends, or there might be nothing to revise.
 
-    The stall must begin while a window is unpublished. Idle cores publish this city within the usual 0.1 s.
+    The stall begins amid a window's reports, but idle cores may yet publish that window first.
+    So it lasts a window longer than usual, and holds up the next one for over 20 s too.
     """
     monkeypatch.setattr("vicinal.live.scenario.PEAK_S", 0.02)
+    monkeypatch.setattr("vicinal.live.scenario.STALL_S", 23)
     trial = bench.Trial(40, 1.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
     result = bench.run(trial, tmp_path)
     assert result.outcome.broken == [], describe(result)
