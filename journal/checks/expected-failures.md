@@ -1,6 +1,6 @@
 # The expected failures that are left
 
-A model tester listed them with `grep -rn xfail tests`, and read each. None is a loss or a wrong answer.
+A model tester listed them with `grep -rn xfail tests`, and read each. None is a loss or a wrong answer. [One that was added later is](last-fixes-and-limits.md#expected-failures).
 One was: nodes that all boot ten minutes fast run by that time. It now has a twin, a shutdown of ten minutes, in `tests/replication/test_clock.py`.
 
 | Test, in `tests/` | Class | What happens |
