@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.traits import STAMP_SLACK
 from vicinal.gateway.clock import Clock, TimeBase
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.datagram import Datagram
@@ -26,7 +25,7 @@ from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import SLACK_S
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
-from vicinal.gateway.windowing.mean_dating import MeanDating, Place
+from vicinal.gateway.windowing.mean_dating import MeanDating, Place, has_ended
 from vicinal.gateway.windowing.means import singled_out
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
@@ -185,16 +184,11 @@ class Filing:
     def _places(self, name: str, stamp_s: float, came_s: float) -> tuple[list[Place], str]:
         """Where a reading with this stamp may belong, and any reason to think that it belongs nowhere."""
         whole, cut, at_edge = self.dating.meanings(name, stamp_s)
-        ended = [each for each in whole + cut if self._has_ended(each, came_s)]
+        ended = [each for each in whole + cut if has_ended(each, came_s, self.timing)]
         possible = ended or [each for each in whole + cut if self._may_yet_be(each.filed_s)]
         if not possible:
             return [], "unfinished" if whole or cut else "across" if at_edge else "off_edge"
         return [each for each in possible if each in whole], "across" * any(each in cut for each in possible)
-
-    def _has_ended(self, place: Place, came_s: float) -> bool:
-        """A mean is filed a period of the site before its end. Its sender may be as early as its stamp."""
-        early_s = min(self.timing.period_s, place.period_s * STAMP_SLACK) + SLACK_S
-        return not place.period_s or place.filed_s + self.timing.period_s <= came_s + early_s
 
     def _full_name(self, name: str, qualified: bool, time_s: float) -> str:
         """As `ID/KIND`, by the list of that time or else by the newest that has it. Empty if none has."""
@@ -312,7 +306,7 @@ class Filing:
         others = [each for each in whole if each.counted_from(self.timing.start_s(window)) != own]
         if len(others) == len(whole):
             return False
-        return came_s is None or not any(self._has_ended(each, came_s) for each in others + cut)
+        return came_s is None or not any(has_ended(each, came_s, self.timing) for each in others + cut)
 
     def has_place_for(
         self, name: str, window: int, stamps: Iterable[int], shift_s: float, now_s: float
@@ -474,7 +468,7 @@ class Filing:
         """
         own, latest = _Arrival(job.kept, job.came_s, value), self._running.get(key := (name, place))
         has_begun = place.filed_s + self.timing.period_s - place.period_s <= job.came_s + SLACK_S
-        in_doubt = has_begun and not (job.basis or self._has_ended(place, job.came_s))
+        in_doubt = has_begun and not (job.basis or has_ended(place, job.came_s, self.timing))
         # In a burst, those that have given way still take up room until the queue tries them again.
         is_crowded_out = latest != own and not (self.clock.error_s or self._queue.may_wait())
         if in_doubt and latest and (latest[:2] > own[:2] or is_crowded_out):

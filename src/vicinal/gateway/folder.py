@@ -50,7 +50,7 @@ class Folder:
 
 
 @contextmanager
-def locked(path: Path) -> Iterator[None]:
+def locked(path: Path, role: str = "gateway") -> Iterator[None]:
     """Keeps other gateways out. Raises `TooNew` before it touches a folder of a later level."""
     path.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
@@ -60,7 +60,7 @@ def locked(path: Path) -> Iterator[None]:
             try:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise InputError(f"another gateway is already running on {path}") from None
+                raise InputError(f"another {role} is already running on {path}") from None
 
         hold(path, os.O_RDONLY)
         Folder(path)

@@ -43,8 +43,8 @@ log = logging.getLogger("vicinal.gateway")
 class Notices:
     """One text for each topic. It lasts until it is withdrawn, or until `LIFE_S` after it was first heard."""
 
-    def __init__(self, gateway: str) -> None:
-        self._gateway = gateway
+    def __init__(self, name: str, role: str = "gateway") -> None:
+        self._owner = f"{role} {name!r}"
         self._texts: dict[str, str] = {}
         self._heard_s: dict[str, float] = {}
         self.guesses: list[str] = []
@@ -52,12 +52,12 @@ class Notices:
 
     def guess(self, text: str) -> None:
         if len(self.guesses) < GUESSES_MAX and (text := sendable(text)) not in self.guesses:
-            log.info("gateway %r: %s", self._gateway, text)
+            log.info("%s: %s", self._owner, text)
             self.guesses.append(text)
 
     def tell(self, topic: str, text: str) -> None:
         if topic not in self._texts:
-            log.warning("gateway %r: %s", self._gateway, text)
+            log.warning("%s: %s", self._owner, text)
         self._texts[topic] = sendable(text)
         self._heard_s.pop(topic, None)
 

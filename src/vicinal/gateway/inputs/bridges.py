@@ -44,12 +44,12 @@ class Bridges:
         is_rush = now_s < self._rush_until_s and max(list(self._counts)[-2:]) > RUSH * self._usual
         return now_s - self._heard_s < QUIET_S and (is_rush or now_s - self._connected_s < REPLAY_S_MAX)
 
-    def may_replay(self, now_s: float) -> bool:
-        """Call it for every other message."""
+    def may_replay(self, now_s: float, messages: int = 1) -> bool:
+        """Call it for all other messages."""
         if (span := int(now_s // SPAN_S)) > self._span:
             self._counts.extend([0] * min(span - self._span, SPANS))
             self._span = span
-        self._counts[-1] += 1
+        self._counts[-1] += messages
         if replays := self.is_in_doubt(now_s):
             self._heard_s = now_s
         return replays

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from vicinal.core.errors import InputError
+from vicinal.gateway.inputs.settings import MqttSettings
 from vicinal.site.files import version_of
 
 
@@ -43,3 +44,10 @@ class RenewingContext(ssl.SSLContext):
 
     def _trouble(self, error: OSError) -> str:
         return f"cannot load the certificates in {', '.join(map(str, self._paths))}: {error}"
+
+
+def broker_context(settings: MqttSettings) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=settings.ca_file)
+    if settings.cert_file:
+        context.load_cert_chain(settings.cert_file, settings.key_file)
+    return context

@@ -22,7 +22,7 @@ PAUSE_S = 0.05
 
 
 @dataclass(slots=True)
-class _Connection:
+class Connection:
     socket: socket.socket
     used_s: float
     has_token: bool = False
@@ -32,13 +32,17 @@ class _Connection:
 class Connections:
     """At the limit it closes the idlest, and first those that have never shown a token."""
 
-    def __init__(self) -> None:
+    def __init__(self, most: int = CONNECTIONS_MAX) -> None:
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._lowest = SELECTABLE_FILES * (files >= 2 * SELECTABLE_FILES)
         files = files - self._lowest if self._lowest else min(files, SELECTABLE_FILES)
-        self._limit = min(CONNECTIONS_MAX, max(files - SPARE_FILES, files // 2))
-        self._open: dict[int, _Connection] = {}
+        self._limit = min(most, max(files - SPARE_FILES, files // 2))
+        self._open: dict[int, Connection] = {}
         """By descriptor. Some may have been closed since."""
+
+    def of(self, transport: asyncio.BaseTransport) -> Connection:
+        """For a server that marks its connections itself. Call it as one is made."""
+        return self._open[transport.get_extra_info("socket").fileno()]
 
     @contextmanager
     def serving(self, transport: asyncio.BaseTransport | None) -> Iterator[None]:
@@ -72,7 +76,7 @@ class Connections:
                     await asyncio.sleep(PAUSE_S)
                     continue
                 accepted.setblocking(False)
-                self._open[accepted.fileno()] = _Connection(accepted, monotonic_s())
+                self._open[accepted.fileno()] = Connection(accepted, monotonic_s())
                 handshakes.attempt(begin(accepted))
                 await asyncio.sleep(0)
                 while len(self._open) >= self._limit and not self._make_room():

@@ -39,27 +39,24 @@ def _key(fact: tuple[object, ...]) -> int:
     return int.from_bytes(hashlib.blake2b(ascii(fact).encode(), digest_size=8).digest())
 
 
-class Frames:
+class FrameMemory:
     """A frame that returns gets its first time back, which makes its readings copies that count once.
 
     Nothing is dropped here. So it does no harm if a frame is remembered although its readings were not kept.
     """
 
-    def __init__(self, data_dir: Path) -> None:
-        self._path = data_dir / NAME
+    def __init__(self) -> None:
         self._first_s: dict[int, float] = {}
         self.unsaved: dict[int, float] = {}
-        self._unsynced: set[Path] = set()
         self._sweep_at = _SWEEP_MIN
-        self._is_read = False
-        self._read()
 
-    def _read(self) -> None:
-        with contextlib.suppress(OSError):  # It is tried again with the next frame.
-            data, saved = self._path.read_bytes() if self._path.exists() else b"", dict[int, float]()
-            for _, _, frames in _FRAMING.unpack(data):
-                saved |= frames or {}
-            self._first_s, self._is_read = saved | self._first_s, True
+    def adopt(self, saved: dict[int, float], now_s: float) -> None:
+        """Takes what another has noted. Of two times of one frame, the earlier stands."""
+        for key, time_s in saved.items():
+            if not 0 <= time_s - self._first_s.get(key, -math.inf) <= MEMORY_S:
+                self._first_s[key] = time_s
+        if len(self._first_s) >= self._sweep_at:
+            self._sweep(now_s - MEMORY_S)
 
     def date(self, frame: Frame, time_s: float, now_s: float, gap_s: float) -> tuple[float, Doubt]:
         """The time of its readings. Two frames of a device are taken to be at least `gap_s` apart.
@@ -67,8 +64,6 @@ class Frames:
         A device whose counter restarts sends equal frames whenever its values are equal. It shows itself by
         using a counter again for other bytes. Until then, such a frame cannot be told from one that returns.
         """
-        if not self._is_read:
-            self._read()
         restarts, doubted = (*frame.session, "restarts"), (*frame.session, "doubted")
         whole = frame.session[0], frame.data, frame.counter, *frame.session[1:]
         counter = frame.counter if isinstance(frame.counter, int) else 0
@@ -99,6 +94,34 @@ class Frames:
         if len(self._first_s) >= self._sweep_at:
             self._sweep(min(time_s, now_s) - MEMORY_S)
 
+    def _sweep(self, oldest_s: float) -> None:
+        recent = [pair for pair in self._first_s.items() if pair[1] >= oldest_s]
+        self._first_s = dict(recent[-FRAMES_MAX:])
+        self._sweep_at = 3 * len(self._first_s) // 2 + _SWEEP_MIN
+
+
+class Frames(FrameMemory):
+    """A gateway's, which it keeps in a file."""
+
+    def __init__(self, data_dir: Path) -> None:
+        super().__init__()
+        self._path = data_dir / NAME
+        self._unsynced: set[Path] = set()
+        self._is_read = False
+        self._read()
+
+    def _read(self) -> None:
+        with contextlib.suppress(OSError):  # It is tried again with the next frame.
+            data, saved = self._path.read_bytes() if self._path.exists() else b"", dict[int, float]()
+            for _, _, frames in _FRAMING.unpack(data):
+                saved |= frames or {}
+            self._first_s, self._is_read = saved | self._first_s, True
+
+    def date(self, frame: Frame, time_s: float, now_s: float, gap_s: float) -> tuple[float, Doubt]:
+        if not self._is_read:
+            self._read()
+        return super().date(frame, time_s, now_s, gap_s)
+
     def save(self) -> set[Path]:
         """Appends the new ones, or raises `OSError`. Returns what it has added to `take_unsynced()`."""
         changed = {self._path} if self._path.exists() else {self._path, self._path.parent}
@@ -113,9 +136,7 @@ class Frames:
         return paths
 
     def _sweep(self, oldest_s: float) -> None:
-        recent = [pair for pair in self._first_s.items() if pair[1] >= oldest_s]
-        self._first_s = dict(recent[-FRAMES_MAX:])
-        self._sweep_at = 3 * len(self._first_s) // 2 + _SWEEP_MIN
+        super()._sweep(oldest_s)
         try:
             write_atomic(self._path, _FRAMING.pack(self._first_s))
             self.unsaved = {}

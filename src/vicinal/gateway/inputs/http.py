@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import hmac
-import ssl
 import time
-import zlib
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -17,23 +14,30 @@ from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.connections import Connections, listeners
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
-from vicinal.gateway.inputs.settings import HttpSettings, PostSettings, read_secret
+from vicinal.gateway.inputs.requests import (
+    NO_TOKEN,
+    PROBLEMS_SHOWN,
+    RETRY_AFTER_S,
+    TOO_LARGE,
+    TooLarge,
+    expected_proof,
+    inflated,
+    is_authorized,
+    tls_context,
+)
+from vicinal.gateway.inputs.settings import HttpSettings, PostSettings
 from vicinal.gateway.intake import Intake
-from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.settings import authority
 
-PROBLEMS_SHOWN = 10
 FILING_WAIT_S = 2.0
 """An answer waits this long for a backlog to be filed, so that it can name every reading that is dropped."""
-RETRY_AFTER_S = 5
 BEAT_S = 0.5
 
 
 class _Endpoint:
     def __init__(self, settings: PostSettings, receiver: Receiver, connections: Connections) -> None:
         self._connections = connections
-        token = read_secret(settings.token_file) if settings.token_file else settings.token
-        self._expected, self._shared = token_proof(token.strip()), bool(settings.shared)
+        self._expected, self._shared = expected_proof(settings), bool(settings.shared)
         self._receiver, self._withholds = receiver, settings.undated == "withhold"
         self._beats_s = [elapsed_s()] * 3
         """A request may have waited since the first, as the loop needs a few turns to reach it."""
@@ -44,18 +48,17 @@ class _Endpoint:
             self._beats_s = [*self._beats_s[1:], elapsed_s()]
 
     async def take(self, request: web.Request) -> web.Response:
-        if not hmac.compare_digest(bearer_proof(request.headers.get("Authorization")), self._expected):
+        if not is_authorized(request.headers.get("Authorization"), self._expected):
             self._receiver.core.tally.add("unauthorized", request.remote or "")
-            problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
-            return _refusal(401, problem, {"WWW-Authenticate": "Bearer"})
+            return _refusal(401, NO_TOKEN, {"WWW-Authenticate": "Bearer"})
         began_s = elapsed_s()
         waited = self._withholds or began_s - self._beats_s[0] > AGE_S_MAX + 2 * BEAT_S
         try:
-            body = _inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
+            body = inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
         except InputError as error:
             return self._unreadable(400, str(error))
-        except web.HTTPRequestEntityTooLarge:
-            return self._unreadable(413, f"a message has {MESSAGE_BYTES_MAX:,} bytes at most; split it")
+        except (web.HTTPRequestEntityTooLarge, TooLarge):
+            return self._unreadable(413, TOO_LARGE)
         message = Message(body, time.time() - (elapsed_s() - began_s), replayed=waited)
         with self._connections.serving(request.transport):
             return await self._answer(message)
@@ -100,23 +103,6 @@ def _refusal(status: int, problem: str, headers: dict[str, str]) -> web.Response
     return web.json_response({"readings": 0, "problems": [problem]}, status=status, headers=headers)
 
 
-def _inflated(body: bytes, encoding: str) -> bytes:
-    """Some senders give a character set for an encoding, and some leave the header off a deflate stream."""
-    if encoding.lower() not in ("gzip", "x-gzip", "deflate"):
-        return body
-    bare = encoding.lower() == "deflate" and int.from_bytes(body[:1]) & 0xF != zlib.DEFLATED
-    inflater = zlib.decompressobj(-zlib.MAX_WBITS if bare else zlib.MAX_WBITS | 32)
-    try:
-        body = inflater.decompress(body, MESSAGE_BYTES_MAX + 1)
-    except zlib.error as error:
-        raise InputError(f"a compressed body must be in gzip or deflate: {error}") from None
-    if len(body) > MESSAGE_BYTES_MAX:
-        raise web.HTTPRequestEntityTooLarge(MESSAGE_BYTES_MAX, len(body))
-    if not inflater.eof or inflater.unused_data:
-        raise InputError("the compressed body is cut short, or has more after its end")
-    return body
-
-
 @contextlib.asynccontextmanager
 async def serving(
     settings: HttpSettings, sources: dict[str, PostSettings], intake: Intake
@@ -134,7 +120,7 @@ async def serving(
     port, tls = settings.port or core.file.udp_port, None
     if settings.cert_file:
         files, complain = [settings.cert_file, settings.key_file], partial(core.notices.tell, "certificate")
-        tls = RenewingContext(files, partial(_tls_context, settings.cert_file, settings.key_file), complain)
+        tls = RenewingContext(files, partial(tls_context, settings.cert_file, settings.key_file), complain)
     app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
     for name, endpoint in endpoints.items():
         app.router.add_post(f"/v1/readings/{name}".rstrip("/"), endpoint.take)
@@ -158,9 +144,3 @@ async def serving(
     finally:
         stack.close()
         await runner.cleanup()
-
-
-def _tls_context(cert_file: str, key_file: str | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(cert_file, key_file)
-    return context

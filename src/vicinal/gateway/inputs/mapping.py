@@ -20,7 +20,7 @@ from vicinal.gateway.inputs.documents import (
     time_in,
     value_at,
 )
-from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
+from vicinal.gateway.inputs.frames import Doubt, Frame, FrameMemory
 from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
 from vicinal.gateway.inputs.plans import OR_IGNORE, Plan, Planner, Step, doubt_by, doubt_by_topic, sign_in
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
@@ -143,7 +143,7 @@ class MappedParser:
         self,
         settings: PayloadSettings,
         kind_table: Kinds,
-        frames: Frames,
+        frames: FrameMemory,
         period_s: float = 1.0,
         counters: unread.Counters | None = None,
     ) -> None:

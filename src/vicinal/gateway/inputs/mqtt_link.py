@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import math
 import socket
-import ssl
 import sys
 import threading
 from collections.abc import Awaitable, Callable
@@ -25,7 +24,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from vicinal.core.process import boot_id
 from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.bridges import STATES
-from vicinal.gateway.inputs.certificates import RenewingContext
+from vicinal.gateway.inputs.certificates import RenewingContext, broker_context
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.prober import Prober
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
@@ -151,7 +150,7 @@ class Link:
         if broker.tls:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(self._notify, "certificate")
-            self._tls = RenewingContext(files, partial(_tls_context, settings), complain)
+            self._tls = RenewingContext(files, partial(broker_context, settings), complain)
         self.client = Client(CallbackAPIVersion.VERSION2)
         """Each connection has a new one. This never connects."""
 
@@ -350,10 +349,3 @@ class Link:
 def _send_at_once(_client: Client, _data: Any, connection: Any) -> None:
     """The broker sends no more until it has the acknowledgements."""
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-
-
-def _tls_context(settings: MqttSettings) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=settings.ca_file)
-    if settings.cert_file:
-        context.load_cert_chain(settings.cert_file, settings.key_file)
-    return context

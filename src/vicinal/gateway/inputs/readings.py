@@ -3,17 +3,19 @@
 import json
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, NamedTuple, TypeGuard
+from typing import Any, NamedTuple, Self, TypeGuard
 
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KindSpec
-from vicinal.core.schedule import place_of
+from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.roster import Roster
+from vicinal.core.schedule import Term, place_of
+from vicinal.core.timing import Timing
 from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.settings import PayloadSettings
@@ -123,20 +125,41 @@ class Parsed:
         self.unreadable.append(problem)
 
 
+DeviceKinds = Mapping[str, dict[str, KindSpec]]
+"""By id, and then by name."""
+
+
 class Sensors:
-    """The gateway's sensors. A name means what it did in the window of its reading."""
+    """A gateway's or the hubs' sensors. A name means what it did in the window of its reading."""
 
     def __init__(self, file: GatewayFile) -> None:
-        self._terms, self._timing = file.terms, file.timing
-        self._kinds: list[dict[str, dict[str, KindSpec]]] = [{} for _ in self._terms]
-        """For each term: by id, and then by name."""
-        for term, kinds in zip(self._terms, self._kinds, strict=True):
+        by_term: list[dict[str, dict[str, KindSpec]]] = [{} for _ in file.terms]
+        for term, kinds in zip(file.terms, by_term, strict=True):
             for sensor, code in zip(term.roster.sensors, term.roster.kinds, strict=True):
                 kinds.setdefault(sensor, {})[term.kinds[code].name] = term.kinds[code]
-        self._own_kinds = self._kinds
-        self._ids = set[str]().union(*self._kinds)
-        self._lowered, self._folded = _spellings(self._ids, str.lower), _spellings(self._ids, _fold)
+        self._index(file.terms, file.timing, by_term, set[str]().union(*by_term))
         self._added_window, self._newcomers = file.added_window, frozenset(file.newcomers)
+
+    @classmethod
+    def of(
+        cls, terms: Sequence[Term], timing: Timing, kinds: Sequence[DeviceKinds], ids: Collection[str]
+    ) -> Self:
+        """With each term's `kinds` given, its roster need hold only the sensors that give means."""
+        sensors = cls.__new__(cls)
+        sensors._index(terms, timing, kinds, ids)
+        sensors._added_window, sensors._newcomers = 0, frozenset()
+        return sensors
+
+    @classmethod
+    def at_all_times(cls, kinds: DeviceKinds) -> Self:
+        return cls.of([Term(0, Roster("", (), (), (), ()), DEFAULT_KINDS, 0)], Timing(), [kinds], kinds)
+
+    def _index(
+        self, terms: Sequence[Term], timing: Timing, kinds: Sequence[DeviceKinds], ids: Collection[str]
+    ) -> None:
+        self._terms, self._timing, self._ids = terms, timing, ids
+        self._kinds = self._own_kinds = kinds
+        self._lowered, self._folded = _spellings(self._ids, str.lower), _spellings(self._ids, _fold)
         self._lasts_s = {
             sensor: traits.period_s
             for term in self._terms
@@ -152,7 +175,7 @@ class Sensors:
         sensors = copy(self)
         sensors._newcomers = frozenset()
         sensors._kinds = [
-            each | {sensor: each.get(sensor, {}) | kinds for sensor, kinds in self._kinds[-1].items()}
+            {**each, **{sensor: each.get(sensor, {}) | kinds for sensor, kinds in self._kinds[-1].items()}}
             for each in self._kinds
         ]
         return sensors

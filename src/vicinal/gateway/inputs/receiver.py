@@ -10,10 +10,9 @@ from msgspec.structs import replace
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.clock import TimeBase
-from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.missing_kinds import Harmless, MissingKinds
+from vicinal.gateway.inputs.parsers import Parser, parser_of
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
-from vicinal.gateway.inputs.senml import SenmlParser
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, topic_of, unfolded
 from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.inputs.unread import Counters
@@ -71,13 +70,9 @@ class Receiver:
         intake.unsettled.add_reader(self.own(protocol), self)
         self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
-    def _parser_of(
-        self, settings: PayloadSettings, counters: Counters
-    ) -> Callable[[Message, Sensors], Parsed]:
-        if settings.format == "senml":
-            return SenmlParser(settings, self._file.kind_table)
-        period_s = self.core.timing.period_s
-        return MappedParser(settings, self._file.kind_table, self.intake.frames, period_s, counters)
+    def _parser_of(self, settings: PayloadSettings, counters: Counters) -> Parser:
+        kinds, period_s = self._file.kind_table, self.core.timing.period_s
+        return parser_of(settings, kinds, self.intake.frames, period_s, counters)
 
     def _parse(self, message: Message, sensors: Sensors) -> Parsed:
         if id(settings := message.settings or self.settings) not in self._parsers:

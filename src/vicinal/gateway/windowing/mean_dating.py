@@ -13,7 +13,8 @@ import numpy as np
 
 from vicinal.core.schedule import Term
 from vicinal.core.timing import Timing
-from vicinal.core.traits import Traits, period_ends_s
+from vicinal.core.traits import STAMP_SLACK, Traits, period_ends_s
+from vicinal.gateway.windowing.arrivals import SLACK_S
 
 
 class Place(NamedTuple):
@@ -25,6 +26,12 @@ class Place(NamedTuple):
     def counted_from(self, start_s: float) -> tuple[int, int]:
         """As a sheet has it: its milliseconds after a window's start, and its period."""
         return round(1000 * (self.filed_s - start_s)), self.period_s
+
+
+def has_ended(place: Place, came_s: float, timing: Timing) -> bool:
+    """A mean is filed a period of the site before its end. Its sender may be as early as its stamp."""
+    early_s = min(timing.period_s, place.period_s * STAMP_SLACK) + SLACK_S
+    return not place.period_s or place.filed_s + timing.period_s <= came_s + early_s
 
 
 class Meanings(NamedTuple):

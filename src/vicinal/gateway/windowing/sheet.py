@@ -328,15 +328,23 @@ def complete_rows(values: Floats) -> Bools:
     return np.asarray(np.isfinite(values).all(axis=1))
 
 
+def periods_of(stamps: Ints, counts: Ints, timing: Timing) -> Ints:
+    """The period that each reading stands for. They are in order, and `counts` has each sensor's number."""
+    size, starts = timing.readings, counts.cumsum() - counts
+    columns = np.clip(stamps.astype(np.int64) // (1000 * timing.period_s), 0, size - 1)
+    order = np.arange(len(stamps)) - starts.repeat(counts)
+    lift = (np.arange(len(counts)) << 32).repeat(counts)  # So that no sensor's maximum passes to the next.
+    # The nearest columns that rise strictly within the window. With one too many, the first two share.
+    ahead = np.maximum.accumulate(columns - order + lift) - lift
+    apart = np.maximum(np.minimum(ahead, size - counts.repeat(counts)) + order, 0)
+    jittered = (counts <= size + 1) & (np.maximum.reduceat(np.abs(apart - columns), starts) <= 1)
+    return np.where(jittered.repeat(counts), apart, columns)
+
+
 def _spread(readings: list[tuple[int, float]], timing: Timing) -> Floats:
     """Gives jittered readings a period each, and averages those of a faster sensor."""
     size, stamps = timing.readings, np.array([stamp for stamp, _ in readings])
-    columns = np.clip(stamps // (1000 * timing.period_s), 0, size - 1)
-    order = np.arange(len(stamps))
-    # The nearest columns that rise strictly within the window. With one too many, the first two share.
-    apart = np.maximum(np.minimum(np.maximum.accumulate(columns - order), size - len(order)) + order, 0)
-    jittered = len(order) <= size + 1 and np.abs(apart - columns).max() <= 1
-    columns = apart if jittered else columns
+    columns = periods_of(stamps, np.array([len(stamps)]), timing)
     counts = np.bincount(columns, minlength=size)
     sums = np.bincount(columns, [value for _, value in readings], size)
     return np.where(counts > 0, sums / np.maximum(counts, 1), np.nan)

@@ -1,0 +1,230 @@
+"""Puts a hub's decisions together. It has no socket, timer or clock, so a simulation can drive it.
+
+A hub works in rounds. It takes messages and twins' frames, `seal` gives what must be synced, and only
+`committed` lets any of that be acknowledged, mirrored or reported.
+"""
+
+import hashlib
+import math
+from collections import deque
+from typing import NamedTuple
+
+import msgspec
+
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs import marks
+from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, topic_of
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.agenda import Agenda
+from vicinal.hub.claims import Claims
+from vicinal.hub.filing import Filing, Now
+from vicinal.hub.held import all_held
+from vicinal.hub.lists import Lists
+from vicinal.hub.log import CLAIMS, Cursor, Entry, Log
+from vicinal.hub.parsing import Input
+from vicinal.hub.posting import Posting
+from vicinal.hub.streams import Stream, Streams
+from vicinal.hub.ticks import Ticks
+from vicinal.hub.twins import FIRST_SILENCE_S, Frame, State, Twin
+from vicinal.site import paths
+
+GRACE_S = 0.25
+"""A reading that is stamped just before a close has this long to arrive."""
+TWIN_WAIT_S = 0.3
+"""After that, a twin has this long to have read as far."""
+BEHIND_WAIT_S = 5.0
+"""This long after a close, a hub sends what it has even if no hub has read so far."""
+BEHIND_S = 3.0
+"""A hub that has not read up to this long ago is behind."""
+COVER_S = 1.0
+"""A twin covers for a hub if it has all that the hub had this long ago, and has kept up since."""
+POSTS_AT_ONCE = 2000
+
+
+class Identity(NamedTuple):
+    site: str
+    name: str
+    twins: tuple[str, ...]
+    secret: str
+
+
+class _Mark(NamedTuple):
+    """Where a hub stood at a commit."""
+
+    at_s: float
+    head: Cursor
+    judged: dict[str, int]
+    """`Ticks.judged_until`, for each MQTT input that brought ticks."""
+
+
+def heading(protocol: str, source: str) -> str:
+    """An input's name."""
+    return f"[sources.{source}]" if source else f"[{protocol}]"
+
+
+class HubCore:
+    def __init__(
+        self, own: Identity, inputs: Inputs, lists: Lists, log: Log, tally: Tally, notices: Notices, now: Now
+    ) -> None:
+        """Blocks while it reads the log. Raises `InputError` for settings that do not suit the lists."""
+        self.own, self.timing, self.tally, self.notices = own, lists.timing, tally, notices
+        self.claims, self.filing = Claims(), Filing(lists, tally, log.note("floor", int, 0))
+        self._inputs: dict[str, Input] = {}
+        reached, streams = log.note("reached", dict[str, int], {}), {}
+        for source, settings in inputs.all_of(MqttSettings).items():
+            name = heading("mqtt", source)
+            self._inputs[name] = Input(name, settings, self.claims.frames, tally, notices)
+            streams[name] = _stream_of(own, self._inputs[name], settings, self.timing, reached.get(name, 0))
+        for source, post_settings in inputs.all_of(PostSettings).items():
+            name = heading("http", source)
+            self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
+        self.follow(lists)
+        self.streams = Streams(streams, self.filing, notices)
+        self.streams.resume(all_held(log), now)
+        self.posting = Posting(self._inputs, self.filing, self.claims, self.streams)
+        self.agenda = Agenda(log.owed_windows())
+        cursors = log.note("cursors", dict[str, Cursor], {})
+        self.twins = {
+            name: Twin(cursors.get(name, Cursor()), now.awake_s + FIRST_SILENCE_S) for name in own.twins
+        }
+        for block in sorted(log.owed(CLAIMS).values(), key=lambda each: each.stored_s):
+            self.claims.adopt(block)
+        self.state = State(log.head, unfit="it is starting")
+        """As of the last commit."""
+        self.unfit = ""
+        """Why it could not work alone, as far as its owner knows."""
+        self._frames: list[tuple[str, Frame]] = []
+        self._sealed: tuple[list[tuple[str, Frame]], State] = [], self.state
+        self._marks = deque([_Mark(-math.inf, log.head, {})])
+        """Those of the last `COVER_S`, and the one before."""
+        self._noted_s, self._judged = -math.inf, dict[str, int]()
+        self.is_new = not log.head.serial
+        """Whether it began with an empty log."""
+        self.is_stopping = False
+        self.unsynced: Entry | None = None
+        """The entry that has been sealed, until it is committed."""
+
+    def follow(self, lists: Lists) -> None:
+        for each in self._inputs.values():
+            each.follow(lists)
+        self.filing.lists = lists
+
+    def hear_twin(self, name: str, frame: Frame, now: Now) -> None:
+        for block in frame.blocks:
+            if block.window == CLAIMS:
+                self.claims.adopt(block)
+        self.streams.entry.copied += frame.blocks
+        self._frames.append((name, msgspec.structs.replace(frame, blocks=[])))
+        (twin := self.twins[name]).hear(frame, self.own.name, now.awake_s)
+        twin.is_slow &= not twin.has_all_until(self._marks[0].head)
+        if self.is_new and frame.state.floor > self.filing.floor:
+            self.filing.floor = self.streams.entry.notes["floor"] = frame.state.floor
+        self.posting.confirm(list(self.twins.values()), now)
+
+    def note_pause(self, now: Now) -> None:
+        """The process has just been held up for long, so what it knows of its twins is old."""
+        self.posting.note_pause()
+        for twin in self.twins.values():
+            twin.heard_s, twin.awaited_until_s = -math.inf, now.awake_s + FIRST_SILENCE_S
+
+    def is_ready(self, now: Now) -> bool:
+        """Whether it has the recent readings and claims of every twin that may be running."""
+        return not any(each.is_awaited(now.awake_s) for each in self.twins.values())
+
+    def seal(self, now: Now) -> Entry:
+        """Ends a round. Call `committed` before the next `seal`."""
+        twins = list(self.twins.values())
+        self.posting.confirm(twins, now)
+        if self.is_ready(now):
+            self.posting.take(now, POSTS_AT_ONCE)
+        self.posting.seal()
+        self.streams.review(twins, now)
+        entry, self.streams.entry = self.streams.entry, Entry()
+        entry.own += self.claims.unsaved(now.wall_s)
+        streams = self.streams.by_name
+        self._judged = {
+            name: each.ticks.judged_until for name, each in streams.items() if each.is_ticking(now)
+        }
+        if entry or (self._judged and now.awake_s > self._noted_s + COVER_S):
+            self._noted_s = now.awake_s
+            cursors = {name: twin.cursor for name, twin in self.twins.items()}
+            entry.notes["cursors"] = cursors | {name: frame.cursor for name, frame in self._frames}
+            entry.notes["reached"] = {name: self.streams.settled_until(name) for name in streams}
+        waiting_s = min((each.came_s for each in self.posting.waiting[:1]), default=now.wall_s)
+        reached_s = min([waiting_s, *(each.reached_s(now) for each in streams.values())])
+        state = State(
+            self.state.head,
+            reached_s=reached_s if now.is_proved else 0.0,
+            spans={name: list(each.ticks.spans)[-8:] for name, each in streams.items()},
+            unfit=self._unfit(reached_s, now),
+            floor=self.filing.floor,
+            inputs={name: each.digest for name, each in self._inputs.items()},
+        )
+        self._sealed, self._frames, self.unsynced = (self._frames, state), [], entry
+        return entry
+
+    def _unfit(self, reached_s: float, now: Now) -> str:
+        if not now.is_proved:
+            return "its clock is not confirmed"
+        if reached_s < now.wall_s - BEHIND_S:
+            return f"it is {now.wall_s - reached_s:,.0f} s behind its messages"
+        return self.unfit or self.streams.unfit(now)
+
+    def committed(self, entry: Entry, head: Cursor, now: Now, proved_s: float = 0.0) -> State:
+        """Returns what to tell the twins, with the entry's own blocks."""
+        (frames, state), self.unsynced = self._sealed, None
+        for name, frame in frames:
+            self.twins[name].synced(frame)
+        copied = {name: twin.on_this_disk() for name, twin in self.twins.items()}
+        self.state = msgspec.structs.replace(state, head=head, copied=copied, proved_s=proved_s)
+        self._marks.append(_Mark(now.awake_s, head, self._judged))
+        while self._marks[1].at_s < now.awake_s - COVER_S:
+            self._marks.popleft()
+        self.agenda.add((each.window for each in (*entry.own, *entry.copied)), now.awake_s)
+        self.posting.committed(head, now)
+        self.posting.confirm(list(self.twins.values()), now)
+        if now.is_proved and self.is_ready(now):
+            self._close(now)
+        return self.state
+
+    def _close(self, now: Now) -> None:
+        """A thin report would end the nodes' wait, so some hub must have read past the close."""
+        states = (each.current(now.awake_s) for each in self.twins.values())
+        reached_s = [self.state.reached_s, *(each.reached_s for each in states if each)]
+        until_s = max(
+            min(reached_s), min(max(reached_s), now.wall_s - TWIN_WAIT_S), now.wall_s - BEHIND_WAIT_S
+        )
+        window, present = self.timing.window_at(until_s - GRACE_S) - 1, self.timing.window_at(now.wall_s)
+        if (closed := self.agenda.closed) is None or window > closed or closed > present:
+            self.agenda.close(min(window, present - 1))
+
+    def lacks_cover(self, now: Now, only_copies: bool = False) -> str:
+        """Why no twin could take over at once, with all that this hub has confirmed. Empty if one could."""
+        reasons = []
+        for name, twin in self.twins.items():
+            if not (state := twin.current(now.awake_s)):
+                reasons.append(f"{name} is out of touch")
+            elif twin.is_slow or not twin.has_all_until(self._marks[0].head):
+                reasons.append(f"{name} has yet to copy this hub's readings")
+            elif state.unfit and not only_copies:
+                reasons.append(f"{name} cannot take over, as {state.unfit}")
+            elif not (only_copies or all(twin.has_dated_since(*e) for e in self._marks[0].judged.items())):
+                reasons.append(f"{name} has only just begun to hear the broker")
+            else:
+                return ""
+        return "; ".join(reasons) or "the site has no other hub"
+
+    def differing_inputs(self, now: Now) -> list[str]:
+        """The twins that read their messages by other settings."""
+        states = {name: twin.current(now.awake_s) for name, twin in self.twins.items()}
+        return [
+            name for name, each in states.items() if each and each.inputs and each.inputs != self.state.inputs
+        ]
+
+
+def _stream_of(own: Identity, source: Input, settings: MqttSettings, timing: Timing, reached: int) -> Stream:
+    digest = hashlib.blake2b(f"{own.site} {source.name}".encode(), digest_size=8).hexdigest()
+    topic = marks.topic_of(f"ticks-{digest}", topic_of(settings, paths.HUBS))
+    return Stream(
+        source, Ticks(timing, 1 + len(own.twins), reached), topic, f"{own.secret} {digest}".encode()
+    )

@@ -1,0 +1,92 @@
+"""What a hub has acknowledged to a broker and cannot file yet, as it is kept in the log."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from vicinal.core.errors import Damaged
+from vicinal.hub.log import Log
+from vicinal.hub.readings import Heard, compressed, decompressed
+
+
+class Undated(msgspec.Struct, array_like=True, tag="undated"):
+    """Readings that wait for their stretch's verdict, or to be written to uncounted.csv."""
+
+    source: str
+    """Empty if no twin can have dated them."""
+    keys: bytes
+    ms: bytes
+    """Unix time, by the best guess."""
+    values: bytes
+
+    @classmethod
+    def of(cls, source: str, heard: Heard) -> "Undated":
+        return cls(source, heard.key.tobytes(), heard.ms.tobytes(), heard.value.tobytes())
+
+    def heard(self) -> Heard:
+        keys, ms = np.frombuffer(self.keys, "<i8"), np.frombuffer(self.ms, "<i8")
+        return Heard(
+            np.zeros_like(keys), keys, ms, np.frombuffer(self.values, "<f8"), np.ones(len(keys), bool)
+        )
+
+
+class Unread(msgspec.Struct, array_like=True, tag="unread"):
+    """Messages that a newer list, or another setting, may make more of."""
+
+    source: str
+    digest: str
+    lists_number: int
+    """They were last read by these settings and lists."""
+    received_s: float
+    tick: int | None
+    """The one that dates them, once its stretch has proved sound."""
+    retained: bool
+    topics: list[str]
+    payloads: list[bytes]
+    taken: list[list[int]]
+    """For each, the keys of the readings that it has given."""
+    need: str = ""
+    """The setting that one of them needs. If none does, they name devices that are not listed."""
+
+    def brief(self) -> "Brief":
+        size = sum(map(len, self.payloads))
+        return Brief(
+            self.source, self.digest, self.lists_number, self.received_s, self.need, len(self.topics), size
+        )
+
+
+class Brief(NamedTuple):
+    """What stays in memory of an `Unread`."""
+
+    source: str
+    digest: str
+    lists_number: int
+    received_s: float
+    need: str
+    messages: int
+    size: int
+
+
+_decode = msgspec.msgpack.Decoder(Undated | Unread).decode
+
+
+def encoded(item: Undated | Unread) -> bytes:
+    return compressed(msgspec.msgpack.encode(item))
+
+
+def decoded(data: bytes | None) -> Undated | Unread | None:
+    """None if it is gone or damaged."""
+    try:
+        item: Undated | Unread | None = _decode(decompressed(data)) if data else None
+    except Damaged:
+        return None
+    return item
+
+
+def all_held(log: Log) -> Iterator[tuple[int, Undated | Unread | None]]:
+    after = 0
+    while page := log.held(after):
+        yield from ((number, decoded(data)) for number, data in page.items())
+        after = max(page)

@@ -1,0 +1,175 @@
+"""Reads one input's messages into columns: by templates where it can, and else by the gateways' parsers."""
+
+import hashlib
+import logging
+import re
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from vicinal.core.errors import InputError
+from vicinal.gateway.inputs.frames import FrameMemory
+from vicinal.gateway.inputs.missing_kinds import MissingKinds
+from vicinal.gateway.inputs.parsers import Parser, parser_of
+from vicinal.gateway.inputs.readings import Message, Parsed
+from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings
+from vicinal.gateway.inputs.unread import Counters
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.lists import Lists
+from vicinal.hub.readings import Heard
+from vicinal.hub.templates import Templates, subject_of
+
+REFUSED = "messages had readings that were refused"
+UNLISTED = "times a message named a device that is not on the hubs' list"
+UNREADABLE = "messages could not be read"
+MISSING_KIND = "times a listed kind was not found"
+_WITH_FRAMES = "chirpstack", "tts"
+_DIGIT = re.compile(rb"\d")
+
+log = logging.getLogger("vicinal.hub")
+Row = tuple[int, int, int, float, bool]
+
+
+@dataclass
+class Outcome:
+    """What became of some messages, which are named by their places."""
+
+    heard: Heard
+    problems: dict[int, list[str]] = field(default_factory=dict)
+    unsettled: dict[int, str] = field(default_factory=dict)
+    """Those with a value that needs a setting, and the first such need."""
+    strangers: set[int] = field(default_factory=set)
+    """Those that a newer list may make more of."""
+    ambiguous: list[Row] = field(default_factory=list)
+    """Readings whose local time is skipped or comes twice."""
+
+
+class Input:
+    def __init__(
+        self, name: str, settings: PayloadSettings, frames: FrameMemory, tally: Tally, notices: Notices
+    ) -> None:
+        """`name` is its heading in inputs.toml."""
+        self.name, self.settings, self._frames = name, settings, frames
+        self._tally, self._notices = tally, notices
+        self.digest = hashlib.blake2b(
+            msgspec.json.encode(payload_settings(settings)), digest_size=8
+        ).hexdigest()
+        self._counters, self._missing = Counters({}), MissingKinds([])
+        self._bad = 0
+
+    def follow(self, lists: Lists) -> None:
+        """Raises `InputError` if the settings name a kind or a unit that the site lacks."""
+        settings, period_s = self.settings, lists.timing.period_s
+        self._parser: Parser = parser_of(settings, lists.kinds, self._frames, period_s, self._counters)
+        special = [
+            number for each in settings.fields_of(lists.kinds).values() for number in each.missing or ()
+        ]
+        prober = parser_of(settings, lists.kinds, FrameMemory(), period_s, Counters({}))
+        self._lists, self._templates = lists, Templates(prober, lists, special)
+        self._tally.losses.retract(UNLISTED, lambda name: bool(lists.sensors.owner(name)))
+
+    def read(
+        self, topics: Sequence[str], payloads: Sequence[bytes], now_s: float, retained: bool = False
+    ) -> Outcome:
+        """A `retained` message with no time was counted when it was new."""
+        subjects, counts = list(map(subject_of, topics, payloads)), self._tally.counts
+        parts, left = self._templates.read(subjects, now_s)
+        outcome, rows = Outcome(Heard.of([])), list[Row]()
+        counts["messages"] += len(subjects)
+        left.reverse()
+        while left:
+            message = Message(payloads[place := left.pop()], now_s, topics[place])
+            parsed = self._parse(message)
+            counts["parsed_messages"] += 1
+            self._account(place, message, parsed, outcome)
+            rows += self._rows(place, parsed, now_s, outcome)
+            if self.settings.format not in _WITH_FRAMES and self._templates.learn(message, parsed) and left:
+                more, rest = self._templates.read([subjects[at] for at in left], now_s)
+                parts += [each._replace(message=np.array(left)[each.message]) for each in more]
+                left = [left[at] for at in rest]
+        heard = parts[0] if len(parts) == 1 and not rows else Heard.joined([*parts, Heard.of(rows)])
+        outcome.heard = heard.at(heard.dated) if retained else heard
+        return outcome
+
+    def _parse(self, message: Message) -> Parsed:
+        try:
+            return self._parser(message, self._lists.sensors)
+        except InputError as error:
+            problem = str(error)
+        except Exception:  # The broker would send it to every hub again, for ever.
+            log.exception("a message on %r broke its parser", message.topic[:80])
+            problem = "it broke the parser; the hub's log has the cause"
+        (parsed := Parsed()).cannot_read(problem)
+        return parsed
+
+    def _rows(self, place: int, parsed: Parsed, now_s: float, outcome: Outcome) -> list[Row]:
+        keys, kinds, rows = self._lists.keys, self._lists.kinds.by_name, []
+        for at, (device, kind, time_s, value) in enumerate(parsed.readings):
+            dated = at not in parsed.by_arrival
+            ms = round(1000 * (time_s if dated else time_s - now_s))
+            rows.append((place, keys[device] | kinds[kind].code, ms, value, dated))
+        for device, kind, time_s, value in parsed.undated:
+            outcome.ambiguous.append(
+                (place, keys[device] | kinds[kind].code, round(1000 * time_s), value, True)
+            )
+        return rows
+
+    def _account(self, place: int, message: Message, parsed: Parsed, outcome: Outcome) -> None:
+        """Names whatever yields no reading."""
+        self._check_kinds(parsed)
+        for text in parsed.guesses:
+            self._notices.guess(f"{self.name} {text}")
+        for name in parsed.unlisted_kinds:
+            self._tally.add("unlisted_kind", name)
+        if parsed.unsettled:
+            outcome.unsettled[place] = f"{self.name} {next(iter(parsed.unsettled.values()))}"
+        if parsed.problems:
+            self._count_problems(message, parsed)
+        if problems := parsed.problems + [self._unlisted(place, name, outcome) for name in parsed.unknown]:
+            outcome.problems[place] = problems
+
+    def _check_kinds(self, parsed: Parsed) -> None:
+        """Devices of the same kinds are judged together, since templates keep most messages from here."""
+        for own in parsed.contents:
+            contents = own._replace(device=f"a device of {', '.join(sorted(own.listed))}")
+            for text in self._missing.check(contents):
+                advice = "check `fields` in inputs.toml, and the sensor list"
+                parsed.problems.append(f"{text}, as in {own.device!r}: {advice}")
+                self._tally.losses.add(MISSING_KIND, text)
+            self._tally.losses.retract(MISSING_KIND, contents.ends_doubt)
+
+    def _count_problems(self, message: Message, parsed: Parsed) -> None:
+        where, worst = (
+            f" on {message.topic[:80]!r}" * bool(message.topic),
+            (parsed.lost or parsed.problems)[0],
+        )
+        self._bad += 1
+        self._tally.counts["bad_messages"] += 1
+        self._notices.tell(
+            f"{self.name} message", f"{self.name}: {self._bad:,} bad messages, the last{where}: {worst}"
+        )
+        if parsed.lost or (parsed.unsettled and not isinstance(self.settings, MqttSettings)):
+            self._tally.losses.add(REFUSED, worst)
+        # Without a digit it held no reading. Many devices publish words such as `online`.
+        elif parsed.unreadable and _DIGIT.search(message.payload) and not self.settings.shared:
+            self._tally.losses.add(UNREADABLE, parsed.unreadable[0] + where)
+
+    def _unlisted(self, place: int, name: str, outcome: Outcome) -> str:
+        lists, foreign = self._lists, self._lists.given.foreign
+        outcome.strangers.add(place)
+        self._tally.counts["unknown_sensor"] += 1
+        if lists.sensors.owner(name):
+            return f"{name!r} is not on the hubs' list at the time of its reading"
+        is_foreign = _is_among(name, foreign)
+        text = f"{name!r} " + ("has a gateway of its own" if is_foreign else "is not on the hubs' list")
+        if not self.settings.shared:
+            self._tally.losses.add(UNLISTED, name)
+        if not (is_foreign and self.settings.shared):
+            self._notices.tell("unlisted", f"messages are refused, the last because {text}")
+        return text
+
+
+def _is_among(name: str, devices: Collection[str]) -> bool:
+    return name in devices or name.rpartition("/")[0] in devices

@@ -1,0 +1,157 @@
+"""Takes devices' posts, and answers each once its readings are on two disks. Decisions only."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from http import HTTPStatus
+
+import numpy as np
+
+from vicinal.hub.claims import Claims
+from vicinal.hub.filing import Filing, Now
+from vicinal.hub.log import Cursor
+from vicinal.hub.parsing import Input
+from vicinal.hub.readings import Heard
+from vicinal.hub.streams import Streams
+from vicinal.hub.twins import SILENCE_S, Twin
+
+NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
+PAUSED = "it has no time, and waited while the hub was paused; send it again"
+
+Reply = Callable[[int, int, Sequence[str]], None]
+"""Takes the status, the number of readings and the problems."""
+
+
+@dataclass(slots=True)
+class Post:
+    source: str
+    payload: bytes
+    came_s: float
+    reply: Reply
+    tag: int = 0
+    """See `claims.tag_of`."""
+    may_have_waited: bool = False
+    is_proposed: bool = False
+
+
+@dataclass
+class _Round:
+    """The posts of one commit."""
+
+    answers: list[tuple[Reply, int, Sequence[str]]] = field(default_factory=list)
+    proposed: list[Post] = field(default_factory=list)
+    commit: Cursor = field(default_factory=Cursor)
+    until_s: float = 0.0
+
+
+class Posting:
+    def __init__(self, inputs: dict[str, Input], filing: Filing, claims: Claims, streams: Streams) -> None:
+        self._inputs, self._filing, self._claims, self._streams = inputs, filing, claims, streams
+        self.waiting: list[Post] = []
+        """Those that are yet to be read."""
+        self._open, self._sealed = _Round(), _Round()
+        self._unconfirmed: deque[_Round] = deque()
+
+    def take(self, now: Now, most: int) -> None:
+        posts, self.waiting = self.waiting[:most], self.waiting[most:]
+        for name in {post.source for post in posts}:
+            self._take(self._inputs[name], [post for post in posts if post.source == name], now)
+
+    def _take(self, source: Input, posts: list[Post], now: Now) -> None:
+        outcome = source.read([""] * len(posts), [post.payload for post in posts], now.wall_s)
+        heard, problems, others = outcome.heard, outcome.problems, set[int]()
+        times_ms = np.zeros(len(posts), np.int64)
+        timeless = np.unique(heard.message[~heard.dated]).tolist()
+        if source.settings.undated == "withhold":
+            heard = heard.at(heard.dated)
+            for at in timeless:
+                problems.setdefault(at, []).append("readings have no time, and inputs.toml asks for one")
+        else:
+            times_ms[timeless] = [self._time_ms(posts[at], now) for at in timeless]
+            if others := {at for at in timeless if not times_ms[at]}:
+                heard = heard.at(~np.isin(heard.message, list(others)))
+        heard = heard.timed(times_ms)
+        counts = self._file(heard, problems, len(posts), now)
+        for at, post in enumerate(posts):
+            if at in others:
+                continue
+            if counts[at]:
+                self._open.answers.append((post.reply, counts[at], problems.get(at, ())))
+            else:
+                _answer(post.reply, 0, problems.get(at, ()))
+
+    def _file(self, heard: Heard, problems: dict[int, list[str]], posts: int, now: Now) -> list[int]:
+        """Adds to the posts' `problems`, and returns how many readings each has."""
+        filed = self._filing.file(heard, now)
+        self._streams.entry.own += filed.blocks
+        self._streams.withhold(filed.uncounted)
+        for at, texts in self._filing.problems(heard, filed.causes).items():
+            problems.setdefault(at, []).extend(texts)
+        counts: list[int] = np.bincount(heard.message, minlength=posts).tolist()
+        return counts
+
+    def _time_ms(self, post: Post, now: Now) -> int:
+        """For one that has no time. Zero if it has been refused, or must first be proposed."""
+        ms = round(1000 * post.came_s)
+        if post.tag and self._claims.is_decided(post.tag):
+            return self._claims.decide(post.tag, ms)
+        if post.may_have_waited or not now.is_proved:
+            post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [PAUSED if now.is_proved else NO_CLOCK])
+            return 0
+        if post.tag and not post.is_proposed:
+            post.is_proposed = True
+            self._claims.propose(post.tag, ms)
+            self._open.proposed.append(post)
+            return 0
+        return self._claims.decide(post.tag, ms) if post.tag else ms
+
+    def seal(self) -> None:
+        self._sealed, self._open = self._open, _Round()
+
+    def committed(self, commit: Cursor, now: Now) -> None:
+        sealed, self._sealed = self._sealed, _Round()
+        if sealed.answers or sealed.proposed:
+            sealed.commit, sealed.until_s = commit, now.awake_s + SILENCE_S
+            self._unconfirmed.append(sealed)
+
+    def confirm(self, twins: Sequence[Twin], now: Now) -> None:
+        """One disk must do if no twin answers in time."""
+        while self._unconfirmed:
+            first = self._unconfirmed[0]
+            if not any(twin.has(first.commit) for twin in twins):
+                awaited = [twin for twin in twins if twin.is_present(now.awake_s) and not twin.is_slow]
+                if awaited and now.awake_s < first.until_s:
+                    return
+                for twin in awaited:
+                    twin.is_slow = True
+                self._filing.tally.counts["posts_on_one_disk"] += len(first.answers)
+            self._unconfirmed.popleft()
+            self.waiting[:0] = first.proposed
+            for answer in first.answers:
+                _answer(*answer)
+
+    def note_pause(self) -> None:
+        """A sender may meanwhile have given up, and sent the same to a twin."""
+        for post in self._unread():
+            post.may_have_waited = True
+
+    def _unread(self) -> list[Post]:
+        rounds = self._open, self._sealed, *self._unconfirmed
+        return [*self.waiting, *(post for each in rounds for post in each.proposed)]
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.waiting or self._unconfirmed or self._open.answers or self._sealed.answers)
+
+    def refuse_all(self, problem: str) -> None:
+        rounds = self._open, self._sealed, *self._unconfirmed
+        for reply in [
+            *(each.reply for each in self._unread()),
+            *(a[0] for each in rounds for a in each.answers),
+        ]:
+            reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [problem])
+        self.waiting, self._open, self._sealed, self._unconfirmed = [], _Round(), _Round(), deque()
+
+
+def _answer(reply: Reply, readings: int, problems: Sequence[str]) -> None:
+    reply(HTTPStatus.UNPROCESSABLE_ENTITY if problems else HTTPStatus.ACCEPTED, readings, problems)

@@ -1,0 +1,242 @@
+"""The hub's process. If its disk fails, it drops all that rests on the log, and starts again from that."""
+
+import asyncio
+import gc
+import logging
+import re
+import signal
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+from pathlib import Path
+
+import uvloop
+
+from vicinal.aio import Background, monotonic_s, together
+from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.core.process import raise_file_limit, start_logging
+from vicinal.core.report import Batch
+from vicinal.gateway.folder import locked
+from vicinal.gateway.inputs.settings import Inputs, read_inputs
+from vicinal.gateway.losses import Saved, sendable
+from vicinal.gateway.memo import Memo
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub import log as logs
+from vicinal.hub.clock import HubClock
+from vicinal.hub.core import HubCore, Identity
+from vicinal.hub.lists import Lists
+from vicinal.hub.metrics import metrics_text
+from vicinal.hub.nodes import Nodes
+from vicinal.hub.posting import Post
+from vicinal.hub.running import Running
+from vicinal.hub.server import serve
+from vicinal.hub.uplink import BEAT_S, Uplink
+from vicinal.site import paths
+from vicinal.site.hub_file import HubFile
+from vicinal.site.input_secrets import make_secrets
+
+REOPEN_S = 2.0
+POSTS_WAITING_MAX = 20_000
+SETTLING_S = 10.0
+"""After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
+LOST_LOG = "times the log was damaged, and was begun anew from any twin's"
+
+log = logging.getLogger("vicinal.hub")
+
+
+class Hub:
+    """Cancelling `run` stops it at once, as a crash would."""
+
+    def __init__(self, file: HubFile, inputs: Inputs, data_dir: Path, host: str | None = None) -> None:
+        self._file, self._inputs, self._data_dir = file, inputs.of(paths.HUBS), data_dir
+        self._host = host or file.own.listen_host
+        self.tally, self.notices = Tally(), Notices(file.name, "hub")
+        self.running: Running | None = None
+        self._closed = "it is starting"
+        """Why it is not running."""
+        self._stopping, self._began_s = asyncio.Event(), time.monotonic()
+        self._status = Batch(file.name, 0.0, [])
+        self.pages: dict[bytes, Callable[[], tuple[int, str]]] = {
+            b"/healthz": lambda: (HTTPStatus.OK, "ok\n"),
+            b"/readyz": lambda: _probe(self.unready()),
+            b"/safe-to-stop": lambda: _probe(self.unsafe_to_stop()),
+            b"/metrics": lambda: (HTTPStatus.OK, metrics_text(self.tally, self.running, self._status)),
+        }
+
+    def stop(self) -> None:
+        """Makes `run` answer what it has taken, and return."""
+        self._stopping.set()
+        if self.running:
+            self.running.core.is_stopping = True
+            self.running.wake()
+
+    async def run(self) -> None:
+        with locked(self._data_dir, "hub"):
+            self._clock = HubClock(self._data_dir, self.notices)
+            self._nodes = await asyncio.to_thread(Nodes, self._file, self._data_dir)
+            self._uplink = Uplink(self._nodes, self._clock, self.tally, self.notices, lambda: self._status)
+            self._losses: Memo[Saved] = Memo(self._data_dir / "losses", Saved, self.notices)
+            self.tally.losses.restore(self._losses.read() or [])
+            try:
+                await together(self._work(), serve(self, self._inputs, self._host, self._file.own.port))
+            finally:
+                await self._nodes.close()
+
+    async def _work(self) -> None:
+        await together(self._nodes.await_lists(), self._stopping.wait())
+        if self._stopping.is_set():
+            return
+        async with Background() as tasks:
+            tasks.spawn(self._uplink.run())
+            self._lists = await asyncio.to_thread(self._index_lists)
+            tasks.spawn(self._follow_lists())
+            tasks.spawn(self._keep_status())
+            await self._keep_running()
+
+    def _index_lists(self) -> Lists:
+        lists = Lists(self._nodes.lists, self._file.timing)
+        for window in (self._file.timing.window_at(time.time()), lists.given.terms[-1].first_window):
+            lists.index_at(window)
+        return lists
+
+    async def _follow_lists(self) -> None:
+        while True:
+            try:
+                given = await self._nodes.refresh(await self._uplink.ahead.get())
+                if given.terms is self._lists.given.terms:
+                    self._lists.given = given
+                else:
+                    lists = await asyncio.to_thread(self._index_lists)
+                    if self.running:
+                        self.running.core.follow(lists)
+                    self._lists = lists
+                self.notices.withdraw("lists")
+            except (Unavailable, InputError) as error:
+                self.notices.tell("lists", f"carrying on with an old sensor list: {error}")
+                await asyncio.sleep(1)
+
+    async def _keep_running(self) -> None:
+        path = self._data_dir / logs.NAME
+        while not self._stopping.is_set():
+            try:
+                await self._run_on(path)
+            except Damaged as error:
+                self._closed = str(error)
+                self.tally.losses.add(LOST_LOG, f"the old one is {path}.damaged")
+                for each in path.parent.glob(f"{path.name}-*"):
+                    each.unlink()
+                path.replace(f"{path}.damaged")
+            except OSError as error:
+                self._closed = f"its disk fails ({error})"
+                log.warning("cannot write the log: %s", error)
+                await asyncio.sleep(REOPEN_S)
+
+    async def _run_on(self, path: Path) -> None:
+        file, own_log = self._file, await asyncio.to_thread(logs.Log, path)
+        own = Identity(file.site, file.name, tuple(each.name for each in file.twins), file.secret)
+        try:
+            parts = own, self._inputs, self._lists, own_log, self.tally, self.notices, self._clock.now()
+            core = await asyncio.to_thread(HubCore, *parts)
+            core.is_stopping = self._stopping.is_set()
+            if core.filing.lists is not self._lists:
+                core.follow(self._lists)
+            self.running = Running(
+                file, self._inputs, core, own_log, self._clock, self._nodes, self._uplink, self._data_dir
+            )
+            gc.freeze()
+            await self.running.run(self._host)
+        finally:
+            if self.running:
+                self.running.core.posting.refuse_all("the hub cannot save it now; send it again")
+            self.running = None
+            await asyncio.shield(asyncio.to_thread(own_log.close))
+
+    def take(self, post: Post) -> None:
+        if not self.running or self._stopping.is_set():
+            why = "it is stopping" if self._stopping.is_set() else self._closed
+            post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [f"the hub takes nothing, as {why}; send it again"])
+        elif len(waiting := self.running.core.posting.waiting) >= POSTS_WAITING_MAX:
+            self.tally.counts["held_back"] += 1
+            post.reply(HTTPStatus.TOO_MANY_REQUESTS, 0, ["too many posts wait; send this again later"])
+        else:
+            post.may_have_waited = self._clock.may_have_waited()
+            waiting.append(post)
+            self.running.wake()
+
+    def unready(self) -> str:
+        """Why devices should post to another hub."""
+        if not self.running or self._stopping.is_set():
+            return "it is stopping" if self._stopping.is_set() else self._closed
+        if not self.running.core.is_ready(now := self.running.now()):
+            return "it is copying its twins' recent readings"
+        return "" if now.is_proved else "its clock is not confirmed"
+
+    def unsafe_to_stop(self) -> str:
+        return self.running.core.lacks_cover(self.running.now()) if self.running else self._closed
+
+    def _troubles(self) -> list[str]:
+        """What makes the site unhealthy for as long as it lasts."""
+        if not (running := self.running):
+            return [self._closed] * (time.monotonic() > self._began_s + SETTLING_S)
+        core, now = running.core, running.now()
+        troubles = [each.trouble for each in running.sessions if each.trouble]
+        is_cut_off = self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
+        core.unfit = next(iter(troubles), "it cannot reach the nodes" * is_cut_off)
+        if time.monotonic() < self._began_s + SETTLING_S:
+            return core.streams.needs()
+        if core.state.unfit and not core.unfit:
+            troubles.append(core.state.unfit)
+        if core.twins and (why := core.lacks_cover(now, only_copies=True)):
+            errors = "".join(f" ({each})" for each in running.mirror.errors.values())
+            troubles.append(f"what it confirms rests on one disk, as {why}{errors}")
+        if differing := core.differing_inputs(now):
+            troubles.append(f"{', '.join(differing)} has another inputs.toml; restart each hub with the same")
+        return troubles + core.streams.needs()
+
+    async def _keep_status(self) -> None:
+        saved, told = self.tally.losses.saved(), set[str]()
+        while True:
+            self.tally.tell(self.notices)
+            troubles, backlog = self._troubles(), self.running.core.agenda.backlog() if self.running else 0
+            gists = {re.sub(r"[\d,]+", "", each): each for each in troubles}
+            for gist in gists.keys() - told:
+                log.warning("%s", gists[gist])
+            told = set(gists)
+            if backlog > 1:
+                self.notices.tell("uplink", f"{backlog:,} windows wait in the log: {self._uplink.last_error}")
+            else:
+                self.notices.withdraw("uplink")
+            self._status = Batch(
+                self._file.name,
+                0.0,
+                [],
+                backlog,
+                list(self.notices.current().values()),
+                dropped=[*map(sendable, troubles), *self.tally.losses.current()],
+                guesses=list(self.notices.guesses),
+            )
+            if self.running:
+                self.running.mirror.hang_up(only_revoked=True)
+            if saved != (losses := self.tally.losses.saved()):
+                await asyncio.to_thread(self._losses.write, saved := losses)
+            await asyncio.sleep(0.5)
+
+
+def _probe(trouble: str) -> tuple[int, str]:
+    return (HTTPStatus.SERVICE_UNAVAILABLE, f"{trouble}\n") if trouble else (HTTPStatus.OK, "ok\n")
+
+
+def run(site_path: Path, name: str, data_dir: Path | None = None, host: str | None = None) -> None:
+    """Runs one hub until SIGTERM or SIGINT."""
+    file, inputs = HubFile.load(site_path, name), read_inputs(site_path)
+    make_secrets(site_path, paths.HUBS)
+    start_logging(name)
+    raise_file_limit()
+
+    async def main() -> None:
+        hub = Hub(file, inputs, data_dir or paths.hub_data(site_path, name), host)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, hub.stop)
+        await hub.run()
+
+    uvloop.run(main())

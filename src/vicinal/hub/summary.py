@@ -1,0 +1,247 @@
+"""Makes groups' reports from a window's readings, for a whole country in one pass.
+
+A report depends on nothing but the set of readings. So twins that hold the same set send the same bytes, and
+a sensor's count of what was received rises with every reading that is added, which lets the fuller one win.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import has_leq, limits_of
+from vicinal.core.kinds import CODES, Kinds
+from vicinal.core.report import PLAIN_FORMAT, SAMPLES_FORMAT
+from vicinal.core.roster import MEANS_FORMAT
+from vicinal.core.sentinels import sentinels
+from vicinal.core.timing import Timing
+from vicinal.gateway.imputation.energy import NEPERS_PER_DB
+from vicinal.gateway.imputation.spreads import error_sds, priors_of
+from vicinal.gateway.windowing.cadence import HOLE_GAPS, JITTER_SHARE
+from vicinal.gateway.windowing.sheet import COPY_MS, periods_of
+from vicinal.hub.lists import KIND_MASK, Index, places_in
+from vicinal.hub.readings import Readings, runs_of
+from vicinal.hub.ticks import TICK_MS
+
+REACH_MS = max(COPY_MS, TICK_MS)
+"""How far from a reading its copy may be."""
+LEQ_SD_PER_SD = 2.0
+GROUPS_AT_ONCE = 128
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Figures(NamedTuple):
+    """What a report says of each of some sensors."""
+
+    counts: Ints
+    extra: Ints
+    mean: Floats
+    leq: Floats
+    sd: Floats
+    """Zero unless it is part-filled."""
+    suspect: Bools
+    period_s: Ints
+
+
+def are_possible(keys: Ints, values: Floats, kinds: Kinds) -> Bools:
+    low, high = limits_of(kinds).T
+    return np.asarray((values >= low[keys & KIND_MASK]) & (values <= high[keys & KIND_MASK]))
+
+
+def reports_of(
+    index: Index, groups: Ints, window: int, readings: Readings, before: Readings, timing: Timing, site: str
+) -> list[bytes]:
+    """One for each of the `groups`, which are in order.
+
+    `readings` are distinct and in order, and all of those groups' sensors. So are `before`, but they need
+    only be the last `REACH_MS` of the window before.
+    """
+    rows = index.rows_in(groups)
+    (local := np.zeros(len(index.keys), np.int32))[rows] = np.arange(len(rows))
+    possible = are_possible(readings.key, readings.value, index.kinds)
+    rejected = np.bincount(local[index.rows_of(readings.key[~possible])[0]], minlength=len(rows))
+    keys, own = _figures(index, window, readings if possible.all() else readings.at(possible), before, timing)
+    at, columns = local[index.rows_of(keys)[0]], []
+    for column, kind in zip(own, ("<u2", "<u4", "<f4", "<f4", "<f8", "?", "<u4"), strict=True):
+        columns.append(np.full(len(rows), np.nan if kind == "<f4" else 0, kind))
+        columns[-1][at] = column
+    figures = Figures._make(columns)
+    rejected = np.minimum(rejected, timing.readings - figures.counts).astype("<u2")
+    reports: list[bytes] = []
+    ends = np.r_[0, index.sizes[groups].cumsum()]
+    for first in range(0, len(groups), GROUPS_AT_ONCE):
+        some = groups[first : first + GROUPS_AT_ONCE]
+        part = slice(ends[first], ends[first + len(some)])
+        cut = Figures._make(each[part] for each in figures)
+        reports += _encoded(index, some, window, cut, rejected[part], timing, site)
+    return reports
+
+
+def _figures(
+    index: Index, window: int, readings: Readings, before: Readings, timing: Timing
+) -> tuple[Ints, Figures]:
+    """Those of the sensors that have any reading that counts, with their keys."""
+    starts, run = runs_of(readings.key)
+    received = np.diff(starts, append=len(run))
+    conflicts, copies = _conflicts_and_copies(readings, starts, run, before, timing)
+    doubtful = np.bincount(run[conflicts], minlength=len(starts)) > 0
+    if (left_out := conflicts | copies).any():
+        heard, readings = np.bincount(run[~left_out], minlength=len(starts)) > 0, readings.at(~left_out)
+        received, doubtful, (starts, run) = received[heard], doubtful[heard], runs_of(readings.key)
+    keys, taken, size = readings.key[starts], np.diff(starts, append=len(run)), timing.readings
+    codes, values = keys & KIND_MASK, readings.value.astype(np.float64)
+    mean, leq = np.bincount(run, values) / taken, np.full(len(keys), np.nan)
+    if (in_db := has_leq(index.kinds)[codes]).any():
+        energy = np.bincount(run[in_db[run]], np.exp(values[in_db[run]] * NEPERS_PER_DB), len(keys))
+        leq[in_db] = np.log(energy[in_db] / taken[in_db]) / NEPERS_PER_DB
+    ms = readings.ms
+    count = _periods_heard(ms, starts, run, taken, timing)
+    covers, period_s = _covers(index, keys, window, ms, run, timing)
+    received, count = received + count * (covers - 1), np.minimum(count * covers, size)
+    lacking = np.where(count < size, -(-taken * (size - count) // count), doubtful)
+    lacking = np.maximum(lacking, _holes(ms, run, taken, timing))
+    lacking[period_s > 0] = 0
+    sd = np.zeros(len(keys))
+    if len(at := np.flatnonzero(lacking)):
+        squares = np.bincount(run, (values - mean[run]) ** 2)[at].astype(np.float64)
+        # Readings that span only part of the window show only part of its drift.
+        spanned_s = (ms[starts[at] + taken[at] - 1] - ms[starts[at]]) / 1000 + timing.period_s
+        squares *= np.maximum(timing.window_s / spanned_s, 1)
+        sd[at] = _error_sds(index.kinds, codes[at], squares, taken[at], lacking[at], timing)
+        if size > 1:
+            count[at] = np.minimum(count[at], size - 1)
+    (suspect := np.zeros(len(keys), bool))[run[sentinels(values)]] = True
+    low, high = (each[codes] for each in limits_of(index.kinds).T)
+    return keys, Figures(count, received - count, mean, leq.clip(low, high), sd, suspect, period_s)
+
+
+def _conflicts_and_copies(
+    readings: Readings, starts: Ints, run: Ints, before: Readings, timing: Timing
+) -> tuple[Bools, Bools]:
+    """Of values under one stamp, the first counts. So does the first of equal values that are stamped close.
+
+    Those are a relay's restamped copies, or one message to which twins gave neighbouring ticks.
+    """
+    ms, equal = readings.ms, np.zeros(len(run), bool)
+    gap_ms, equal[1:] = np.diff(ms, prepend=0), readings.value[1:] == readings.value[:-1]
+    equal[starts] = False
+    if len(before.key):
+        lasts = before.at(np.r_[before.key[1:] != before.key[:-1], True])
+        places, found = places_in(readings.key[starts], lasts.key)
+        firsts, lasts = starts[places[found]], lasts.at(found)
+        gap_ms[firsts] = 1000 * timing.window_s - lasts.ms + ms[firsts]
+        equal[firsts] = readings.value[firsts] == lasts.value
+    if (copies := equal & ((gap_ms <= COPY_MS) | ((gap_ms == TICK_MS) & (readings.stamp & 1 == 1)))).any():
+        (begins := ~copies)[starts] = True
+        original = np.maximum.accumulate(np.where(begins, np.arange(len(run)), 0))
+        is_fast = np.bincount(run[~copies], minlength=len(starts)) > 2 * timing.readings + 1
+        copies &= (ms - ms[original] <= REACH_MS) & ~is_fast[run]
+    return readings.conflicts(), copies
+
+
+def _periods_heard(stamps: Ints, starts: Ints, run: Ints, taken: Ints, timing: Timing) -> Ints:
+    if timing.readings == 1 or len(starts) == len(run):
+        return np.ones(len(starts), np.int64)
+    is_new = np.diff(periods_of(stamps, taken, timing), prepend=0) != 0
+    is_new[starts] = True
+    return np.bincount(run[is_new])
+
+
+def _covers(
+    index: Index, keys: Ints, window: int, stamps: Ints, run: Ints, timing: Timing
+) -> tuple[Ints, Ints]:
+    """How many periods each sensor's readings stand for, and `Report.periods_s`.
+
+    A mean is filed in the last period that it covers. One that is anywhere else was taken for a sample.
+    """
+    if not index.mean_periods_s.any():
+        return np.ones(len(keys), np.int64), np.zeros(len(keys), np.int64)
+    period_s = index.mean_periods_s[index.rows_of(keys)[0]].astype(np.int64)
+    end_ms = 1000 * (timing.start_s(window) + timing.period_s) + stamps
+    astray = end_ms % np.maximum(1000 * period_s, 1)[run] != 0
+    period_s[run[astray]] = 0
+    covers = (period_s // timing.period_s).clip(1, timing.readings)
+    return covers, np.where(period_s > timing.window_s, period_s, 0)
+
+
+def _holes(stamps: Ints, run: Ints, taken: Ints, timing: Timing) -> Ints:
+    """How many readings each sensor lacks that keeps a rhythm faster than the period."""
+    holes, window_ms = np.zeros(len(taken), np.int64), 1000 * timing.window_s
+    if not (fast := taken >= max(timing.readings + 2, 4)).any():
+        return holes
+    stamps, run, count = stamps[fast[run]], run[fast[run]], taken[fast]
+    within = run[1:] == run[:-1]
+    gaps = np.sort((run[1:] << 32 | np.diff(stamps))[within]) & 0xFFFF_FFFF
+    first, ends = (count - 1).cumsum() - (count - 1), count.cumsum()
+    short, usual, longest = (gaps[first + each] for each in ((count - 1) // 10, (count - 2) // 2, count - 2))
+    edge = np.maximum(stamps[ends - count], window_ms - stamps[ends - 1])
+    broken = (longest > HOLE_GAPS * usual) | (edge > (1 + JITTER_SHARE) * usual)
+    has_hole = broken & (usual > 0) & (short >= (1 - 1.5 * JITTER_SHARE) * usual)
+    holes[fast] = np.where(has_hole, np.maximum(np.rint(window_ms / usual.clip(1)) - count, 1), 0)
+    return holes
+
+
+def _error_sds(
+    kinds: Kinds, codes: Ints, squares: Floats, taken: Ints, lacking: Ints, timing: Timing
+) -> Floats:
+    (priors := np.zeros(CODES))[[each.code for each in kinds]] = priors_of(kinds, timing.window_s)
+    sds = error_sds(priors[codes], squares, taken - 1.0, squares / taken, taken, lacking)
+    return np.asarray(np.minimum(sds, np.ptp(limits_of(kinds)[codes], axis=1)))
+
+
+def _encoded(
+    index: Index, groups: Ints, window: int, figures: Figures, rejected: Ints, timing: Timing, site: str
+) -> Iterator[bytes]:
+    sizes, codes = index.sizes[groups], index.codes[index.rows_in(groups)]
+    owner, in_db, inexact = np.arange(len(groups)).repeat(sizes), has_leq(index.kinds)[codes], figures.sd > 0
+    place = (np.arange(len(owner)) - (sizes.cumsum() - sizes)[owner]).astype("<u2")
+
+    def each_group(values: Ints | Floats, lengths: Ints) -> list[bytes]:
+        data, ends = values.tobytes(), [0, *(values.itemsize * lengths.cumsum()).tolist()]
+        return [data[start:end] for start, end in pairwise(ends)]
+
+    def where(values: Ints | Floats, chosen: Bools) -> list[bytes]:
+        return each_group(values[chosen], np.bincount(owner[chosen], minlength=len(groups)))
+
+    def unless_zero(values: Ints) -> list[bytes]:
+        return where(values, (np.bincount(owner[values > 0], minlength=len(groups)) > 0)[owner])
+
+    leq_sds = np.minimum(LEQ_SD_PER_SD * figures.sd, np.ptp(limits_of(index.kinds), axis=1)[codes])
+    arrays = zip(
+        each_group(figures.counts, sizes),
+        each_group(figures.mean, sizes),
+        where(figures.leq, in_db),
+        where(place, figures.suspect),
+        each_group(*_covariances(figures.sd[inexact], owner[inexact], codes[inexact], len(groups))),
+        where(leq_sds.astype("<f4"), inexact & in_db),
+        unless_zero(rejected),
+        strict=True,
+    )
+    later = zip(
+        where(place, inexact & (figures.counts == timing.readings)),
+        unless_zero(figures.extra),
+        unless_zero(figures.period_s),
+        strict=True,
+    )
+    for group, own, more in zip(groups.tolist(), arrays, later, strict=True):
+        number = MEANS_FORMAT if more[2] else SAMPLES_FORMAT if any(more) else PLAIN_FORMAT
+        head = number, index.groups[group].roster.gateway, window, index.digests[group]
+        yield _encode((*head, *own, site, False, *(more if any(more) else ())))
+
+
+def _covariances(sds: Floats, owner: Ints, codes: Ints, groups: int) -> tuple[Floats, Ints]:
+    """`Report.covariance` of each group, end to end, and their lengths. Any two errors correlate by half."""
+    order = (triangle := owner * CODES + codes).argsort(kind="stable")
+    starts, run = runs_of(triangle[order])
+    sds, lengths = sds[order], np.arange(len(order)) - starts[run] + 1
+    ends = lengths.cumsum()
+    entries = (
+        sds.repeat(lengths)
+        * sds[np.arange(lengths.sum()) + (starts[run] - ends + lengths).repeat(lengths)]
+        / 2
+    )
+    entries[ends - 1] = sds**2 + 1e-12
+    return entries.astype("<f4"), np.bincount(owner[order], lengths, groups).astype(np.int64)

@@ -1,0 +1,170 @@
+"""What twins tell each other, and what a hub concludes from that. Decisions only.
+
+Each hub calls each twin, says how far it has copied, and is sent *frames*. First come the claims and the
+recent windows that it lacks, and then the older ones. All the while it is sent each new commit.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+import msgspec
+
+from vicinal.hub.log import Cursor, Log
+from vicinal.hub.readings import Block
+
+FORMAT = 1
+SILENCE_S = 1.0
+"""A twin that has not answered for so long is no longer waited for."""
+FIRST_SILENCE_S = 2.0
+"""The same after a start or a pause, when it must be called anew."""
+COPYING_S_MAX = 5.0
+"""Reports and posts wait no longer for a twin's recent readings."""
+RECENT_WINDOWS = 2
+
+
+class Hello(msgspec.Struct, frozen=True):
+    format: int
+    site: str
+    cursor: Cursor
+
+
+class Copied(msgspec.Struct, frozen=True, array_like=True):
+    """A twin's disk has the commits of this run whose serials are over `after`, and up to `until`."""
+
+    run: str = ""
+    after: int = 0
+    until: int = 0
+
+
+class State(msgspec.Struct, frozen=True):
+    """A hub as of one commit."""
+
+    head: Cursor
+    copied: dict[str, Copied] = {}
+    """By the name of each twin."""
+    reached_s: float = 0.0
+    """Up to when it has read all its inputs."""
+    spans: dict[str, list[tuple[int, int]]] = {}
+    """Each MQTT input's `Ticks.spans`."""
+    proved_s: float = 0.0
+    """Its time, if the nodes have proved its clock."""
+    unfit: str = ""
+    """Why it could not do the hubs' work alone."""
+    floor: int = 0
+    inputs: dict[str, str] = {}
+    """The digest of each one's settings."""
+
+
+class Frame(msgspec.Struct, frozen=True):
+    state: State
+    blocks: list[Block]
+    began: int
+    """The sender's serial when the call began. All its later commits have been sent."""
+    earlier: int
+    """Up to which serial the earlier ones have too."""
+    has_recent: bool
+    """Whether the claims and the recent windows are among those."""
+
+    @property
+    def is_complete(self) -> bool:
+        return self.has_recent and self.earlier >= self.began
+
+    @property
+    def cursor(self) -> Cursor:
+        return self.state.head if self.is_complete else Cursor(self.state.head.run, self.earlier)
+
+
+class Feed:
+    """One call's frames, as their sender makes them."""
+
+    def __init__(self, log: Log, hello: Hello, state: State, window: int) -> None:
+        """`state` is that of the last commit that the twin is not sent, and `window` is the present one."""
+        self._log, self._recent = log, window - RECENT_WINDOWS
+        self._began = state.head.serial
+        self._first = self._earlier = min(log.serial_of(hello.cursor), self._began)
+        self._has_recent, self._after = self._first == self._began, (self._first + 1, 0)
+
+    @property
+    def is_complete(self) -> bool:
+        return self._has_recent and self._earlier >= self._began
+
+    def read_page(self) -> tuple[list[Block], tuple[int, int]]:
+        """Blocks on the disk, and changes nothing."""
+        return self._log.page(self._after, self._began, self._recent, not self._has_recent)
+
+    def catching_up(self, page: tuple[list[Block], tuple[int, int]], state: State) -> Frame:
+        blocks, self._after = page
+        if self._has_recent:
+            self._earlier = min(self._after[0], self._began) - 1 if blocks else self._began
+        elif not blocks:
+            self._has_recent, self._after = True, (self._first + 1, 0)
+        return self.frame(blocks, state)
+
+    def frame(self, blocks: list[Block], state: State) -> Frame:
+        return Frame(state, blocks, self._began, self._earlier, self._has_recent)
+
+
+@dataclass
+class Twin:
+    """Another hub, as this one knows it. Times are by `Now.awake_s`."""
+
+    cursor: Cursor
+    """How much of its log is on this disk."""
+    awaited_until_s: float
+    frame: Frame | None = None
+    """The last that is on this disk, without its blocks."""
+    heard_s: float = -math.inf
+    called_s: float = -math.inf
+    """When it was first heard after a silence."""
+    copied: Copied = field(default_factory=Copied)
+    """What it has of this hub's log, by a frame that came after all its claims."""
+    is_synced: bool = False
+    """Whether `frame` came after that."""
+    is_slow: bool = False
+    """Whether it has failed to confirm a post in time, and has not caught up since."""
+
+    def hear(self, frame: Frame, own_name: str, awake_s: float) -> None:
+        if awake_s > self.heard_s + SILENCE_S:
+            self.called_s, self.is_synced = awake_s, False
+        self.heard_s, self.awaited_until_s = awake_s, awake_s + SILENCE_S
+        if frame.has_recent:
+            self.copied = frame.state.copied.get(own_name, Copied())
+
+    def synced(self, frame: Frame) -> None:
+        self.frame, self.cursor, self.is_synced = frame, frame.cursor, True
+
+    def is_present(self, awake_s: float) -> bool:
+        return awake_s < self.awaited_until_s
+
+    def is_awaited(self, awake_s: float) -> bool:
+        """Whether it may be running, and have recent readings that this disk lacks."""
+        has_time = awake_s > self.heard_s + SILENCE_S or awake_s < self.called_s + COPYING_S_MAX
+        return self.is_present(awake_s) and has_time and not self.current(awake_s)
+
+    def current(self, awake_s: float) -> State | None:
+        """Its state, if it is in touch and this disk has all its recent readings."""
+        is_current = self.is_synced and awake_s <= self.heard_s + SILENCE_S
+        return self.frame.state if self.frame and self.frame.has_recent and is_current else None
+
+    def has(self, commit: Cursor) -> bool:
+        return self.copied.run == commit.run and self.copied.after < commit.serial <= self.copied.until
+
+    def has_all_until(self, commit: Cursor) -> bool:
+        return self.copied.run == commit.run and self.copied.after < 0 and commit.serial <= self.copied.until
+
+    def on_this_disk(self) -> Copied:
+        if not (frame := self.frame):
+            return Copied()
+        return Copied(frame.state.head.run, -1 if frame.is_complete else frame.began, frame.state.head.serial)
+
+    def covers(self, source: str, start: int, end: int) -> bool:
+        """Whether it heard and dated all of these ticks' messages, and this disk has the readings."""
+        spans = self.frame.state.spans.get(source, ()) if self.frame and self.frame.has_recent else ()
+        return any(first <= start and end <= last for first, last in spans)
+
+    def has_dated_since(self, source: str, tick: int) -> bool:
+        spans = self.frame.state.spans.get(source) if self.frame else None
+        return bool(spans and spans[-1][0] <= tick)
+
+    def has_passed(self, tick_s: float, awake_s: float) -> bool:
+        return bool((state := self.current(awake_s)) and state.reached_s >= tick_s)

@@ -1,0 +1,178 @@
+"""Delivers a hub's reports to their cells' replicas, and keeps in touch with every node."""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from vicinal.aio import Background, first_good, monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.core.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.clock import HubClock
+from vicinal.hub.nodes import Nodes
+from vicinal.hub.reporting import Job
+
+HEDGE_S = 1.0
+"""After this long with no answer, the next replica is asked too."""
+PATIENCE_S = 5.0
+LIVE_S, RETRY_GAP_S = 5.0, 0.25
+"""A live window's reports are sent again for this long. Then its readings wait in the log."""
+SHUN_S = 10.0
+"""A node that has failed or been slow is asked last for this long."""
+BEAT_S, EAGER_BEAT_S = 4.0, 0.25
+NODES_REFUSED = "reports were refused by the nodes, and are kept"
+
+
+@dataclass
+class Delivered:
+    failed: set[int] = field(default_factory=set)
+    """The groups whose reports were not stored."""
+    stored_s: float = 0.0
+    is_outdated: bool = False
+    """Whether a node has other lists than the job's."""
+
+
+class Uplink:
+    def __init__(
+        self, nodes: Nodes, clock: HubClock, tally: Tally, notices: Notices, status: Callable[[], Batch]
+    ) -> None:
+        """`status` gives a batch that has what the operator should know."""
+        self._nodes, self._clock, self._tally, self._notices, self._status = (
+            nodes,
+            clock,
+            tally,
+            notices,
+            status,
+        )
+        self._shunned_s: dict[str, float] = {}
+        self._tasks = Background()
+        self.heard_s = -math.inf
+        """When a node last answered, by the monotonic clock."""
+        self.confirmed = 0, -math.inf
+        """The number of the lists that a node last called the newest, and when it was asked."""
+        self.ahead: asyncio.Queue[str] = asyncio.Queue(1)
+        """A node that has newer lists."""
+        self.resends: set[tuple[float, float]] = set()
+        self.retractions: set[tuple[int, int, int]] = set()
+        """Both are all that receipts have ordered."""
+        self.last_error = ""
+
+    async def run(self) -> None:
+        """Each node has its own orders, so each is asked in turn."""
+        asking: dict[str, asyncio.Task[Receipt]] = {}
+        try:
+            while True:
+                for node in self._nodes.names:
+                    if node not in asking or asking[node].done():
+                        asking[node] = self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
+                    is_eager = not self._clock.proved_s() or self.heard_s < monotonic_s() - BEAT_S
+                    await asyncio.sleep(EAGER_BEAT_S if is_eager else BEAT_S / len(self._nodes.names))
+        finally:
+            await self._tasks.stop()
+
+    async def _post(self, node: str, reports: list[bytes], number: int) -> Receipt:
+        now, basis, began_s = self._clock.now(), self._clock.basis, time.monotonic()
+        told, names = self._notices.current(), self._nodes.names
+        batch = msgspec.structs.replace(
+            self._status(), sent_s=now.wall_s, reports=reports, plan=number, steady=now.is_proved
+        )
+        try:
+            receipt = await self._nodes.post(node, batch)
+        except Unavailable as error:
+            self._shunned_s[node], self.last_error = monotonic_s() + SHUN_S, str(error)
+            self._tally.counts["failed_requests"] += 1
+            raise
+        took_s, self.heard_s = time.monotonic() - began_s, monotonic_s()
+        self._clock.now()
+        if basis is self._clock.basis and node in names:
+            self._clock.hear_node(names.index(node), len(names), now.wall_s, took_s, receipt)
+        self._notices.heard(told)
+        self._tally.losses.heard()
+        self._follow(node, receipt, now.wall_s)
+        return receipt
+
+    def _follow(self, node: str, receipt: Receipt, sent_s: float) -> None:
+        if not self._nodes.is_behind(receipt):
+            self.confirmed = (
+                (receipt.plan, sent_s) if receipt.plan == self._nodes.lists.number else self.confirmed
+            )
+        elif not self.ahead.full():
+            self.ahead.put_nowait(node)
+        self.resends.update(filter(None, [receipt.resend]))
+        self.retractions.update(receipt.retractions)
+        if Outcome.RETRY in receipt.outcomes:
+            self.last_error = receipt.detail
+
+    async def deliver(self, job: Job, is_live: bool) -> Delivered:
+        """With no reports it still asks a node, since newer lists may have a place for more."""
+        result = Delivered(set(job.reports))
+        batches = list(_batches(job)) or [(tuple(self._nodes.names), [])] * bool(len(job.unlisted))
+        until_s = monotonic_s() + LIVE_S * is_live
+        await asyncio.gather(*(self._deliver(job, *each, until_s, result) for each in batches))
+        return result
+
+    async def _deliver(
+        self, job: Job, replicas: tuple[str, ...], groups: list[int], until_s: float, result: Delivered
+    ) -> None:
+        async def ask(node: str) -> Receipt:
+            own = [group for group in groups if group in result.failed]
+            slow = asyncio.get_running_loop().call_later(HEDGE_S, self._shun, node)
+            try:
+                receipt = await self._post(node, [job.reports[each] for each in own], job.lists_number)
+            finally:
+                slow.cancel()
+            self._note(job, own, receipt, result)
+            return receipt
+
+        def is_final(receipt: Receipt) -> bool:
+            return result.is_outdated or Outcome.RETRY not in receipt.outcomes
+
+        while self._clock.now().is_proved:
+            now_s = monotonic_s()
+            attempts = [
+                partial(ask, node)
+                for node in sorted(replicas, key=lambda n: self._shunned_s.get(n, 0) > now_s)
+            ]
+            try:
+                if is_final(await first_good(self._tasks, attempts, is_final, HEDGE_S, PATIENCE_S)):
+                    return
+            except Unavailable:
+                pass
+            if monotonic_s() >= until_s:
+                return
+            await asyncio.sleep(RETRY_GAP_S)
+
+    def _shun(self, node: str) -> None:
+        self._shunned_s[node] = monotonic_s() + SHUN_S
+
+    def _note(self, job: Job, groups: list[int], receipt: Receipt, result: Delivered) -> None:
+        stored = [
+            group for group, each in zip(groups, receipt.outcomes, strict=True) if each is Outcome.STORED
+        ]
+        result.failed.difference_update(stored)
+        result.is_outdated |= receipt.forked or receipt.plan > job.lists_number
+        result.stored_s = max(result.stored_s, receipt.now_s)
+        self._tally.counts["reports"] += len(stored)
+        if (refused := receipt.outcomes.count(Outcome.REFUSED)) and not result.is_outdated:
+            self._tally.losses.add(NODES_REFUSED, receipt.detail, refused)
+
+
+def _batches(job: Job) -> Iterator[tuple[tuple[str, ...], list[int]]]:
+    by_replicas = defaultdict[tuple[str, ...], list[int]](list)
+    for group in job.reports:
+        by_replicas[job.index.groups[group].replicas].append(group)
+    for replicas, groups in by_replicas.items():
+        batch, size = list[int](), 0
+        for group in groups:
+            size += (own := len(job.reports[group]) + 8)
+            if batch and (size > REPORT_BYTES_MAX or len(batch) == HUB_BATCH_REPORTS_MAX):
+                yield replicas, batch
+                batch, size = [], own
+            batch.append(group)
+        yield replicas, batch

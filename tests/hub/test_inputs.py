@@ -1,0 +1,155 @@
+"""What a hub does with messages that it cannot count at once."""
+
+import json
+import time
+
+from tests.hub.world import START_S, World, inputs_of, lists_of, message, roster
+from vicinal.core.report import decode_report
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.settings import Field
+from vicinal.hub.ticks import Tick
+
+TIMING = Timing(2, 2)
+FIRST = TIMING.window_at(START_S)
+GROUP = roster("a", ["d0", "d1"])
+
+
+def world_of(**options):
+    world = World(lists_of(TIMING, (0, [GROUP])), **options)
+    world.run(2.5)
+    return world
+
+
+def test_a_message_that_needs_a_unit_waits_on_disk_and_counts_once_that_is_set_on_each_hub_in_turn():
+    world = world_of()
+    world.publish("d0", temperature=50, metric=False)
+    world.publish("d1", temperature=68, metric=False, time=START_S)
+    world.run(4)
+    assert not world.nodes.results and "2 messages wait" in world.hubs["h1"].core.streams.needs()[0]
+    for fields in {"tmp": Field("temperature", unit="°F")}, {"temperature": Field(unit="°F")}:
+        world.inputs = inputs_of(fields=fields)
+        for hub in world.hubs.values():
+            hub.kill()
+            hub.start()
+            world.run(3)
+    assert world.means("temperature") == {("d0", 1): 10, ("d1", 0): 20}
+    assert {each[0] for each in world.nodes.results.values()} == {1}
+    assert not any(hub.core.streams.needs() or hub.disk.held(0) for hub in world.hubs.values())
+
+
+def test_a_hub_that_hears_late_of_an_edit_counts_the_new_device_and_reports_the_moved_one_in_its_new_group():
+    world = world_of(hubs=1)
+    world.nodes.is_up, hub = False, world.hubs["h1"]
+    for device in "d0", "d1", "new":
+        world.publish(device, pm25=5)
+    world.run(4)
+    assert "not on the hubs' list: new" in world.losses()[0]
+    edit = FIRST + 1, [roster("a", ["d0"]), roster("b", ["d1", "new"])]
+    hub.core.follow(lists_of(TIMING, (0, [GROUP]), edit))
+    world.nodes.is_up = True
+    world.run(4)
+    assert world.means() == {(device, 1): 5 for device in ("d0", "d1", "new")} and not world.losses()
+
+
+def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():
+    world, answers = world_of(), []
+    for payload in (
+        message("d0", pm25=5, temperature=900),
+        message("d0", pm25=5, time=START_S + 60),
+        message("d0", pm25=5, time=START_S - 40 * 86_400),
+        message("pole-1", pm25=5),
+        b"{",
+    ):
+        world.hubs["h1"].post(payload, answers)
+    world.run(3)
+    problems = " ".join(each[2][0] for each in answers)
+    assert [each[0] for each in answers] == [422] * 5 and world.means() == {("d0", 1): 5}
+    for cause in (
+        "outside their kind's range",
+        "in the future",
+        "too long ago",
+        "gateway of its own",
+        "not JSON",
+    ):
+        assert cause in problems
+
+
+def test_a_hub_whose_clock_is_not_proved_dates_nothing_by_it():
+    world, answers = world_of(), []
+    wrong = world.hubs["h1"]
+    wrong.is_proved, wrong.ahead_s = False, 3600
+    wrong.post(message("d0", pm25=5), answers)
+    wrong.post(message("d0", pm25=6, time=START_S), answers)
+    world.publish("d1", pm25=7)
+    world.run(5)
+    assert [each[0] for each in answers] == [503, 202] and world.means() == {("d0", 0): 6, ("d1", 1): 7}
+
+
+def test_a_forged_tick_dates_nothing():
+    world = world_of()
+    stream = world.hubs["h1"].stream
+    world.broadcast(stream.topic, Tick("h1/x", 0, 4 * (START_S + 8)).signed(b"another secret"))
+    world.broadcast(stream.topic, b"\xff 1 2")
+    world.publish("d0", pm25=5)
+    world.run(4)
+    assert world.means() == {("d0", 1): 5}
+
+
+def test_without_ticks_dated_messages_count_on_time_and_the_others_are_withheld():
+    world = world_of()
+    world.passes_ticks = False
+    for hub in world.hubs.values():
+        hub.connect()
+    world.publish("d0", pm25=5)
+    world.publish("d1", pm25=6, time=world.now_s)
+    world.run(30)
+    assert world.means() == {("d1", 1): 6} and world.nodes.first_s[FIRST + 1] < START_S + 6
+    assert [hub.uncounted for hub in world.hubs.values()] == [[5], [5]]
+
+
+def test_what_a_bridge_may_have_queued_is_withheld():
+    world = world_of()
+    world.broadcast("$SYS/broker/connection/other/state", b"1")
+    world.publish("d0", pm25=5)
+    world.run(3)
+    world.publish("d0", pm25=6)
+    world.run(3)
+    assert world.means() == {("d0", 2): 6} and world.hubs["h1"].uncounted == [5]
+
+
+def test_a_lorawan_frame_that_returns_to_another_hub_under_a_new_time_counts_once():
+    world = world_of(inputs=inputs_of(format="chirpstack"))
+    for hub in world.hubs.values():
+        stamp = time.strftime("%FT%TZ", time.gmtime(world.now_s))
+        frame = {"deviceInfo": {"devEui": "d0"}, "time": stamp, "fPort": 1, "fCnt": 9, "data": "AQ=="}
+        hub.post(json.dumps(frame | {"object": {"pm25": 5}}).encode(), [])
+        world.run(6)
+    assert world.means() == {("d0", 1): 5}
+
+
+def test_a_group_sends_empty_reports_only_while_its_devices_are_not_overdue():
+    slow = roster("slow", ["s"])
+    world = World(lists_of(TIMING, (0, [GROUP, slow])), hubs=1)
+    for turn in range(24):
+        for device in ["d0"] * (turn < 9) + ["s"] * (turn in (0, 4, 8)):
+            world.publish(device, pm25=5, time=world.now_s + 1)
+        world.run(2)
+    reports = list(map(decode_report, world.nodes.bodies))
+    assert {
+        group: [each.window - FIRST for each in reports if each.gateway == group] for group in ("a", "slow")
+    } == {
+        "a": list(range(-1, 10)),
+        "slow": list(range(-1, 19)),
+    }
+
+
+def test_a_damaged_block_is_left_out_and_counted():
+    world = world_of(hubs=1)
+    world.publish("d0", pm25=5, time=world.now_s)
+    world.run(0.2)
+    hub = world.hubs["h1"]
+    hub.disk._db.execute("UPDATE blocks SET data = substr(data, 1, length(data) - 6) || 'broken'")
+    hub.disk._db.execute("UPDATE blocks SET data = CAST(data AS BLOB)")
+    world.publish("d1", pm25=6, time=world.now_s)
+    world.run(3)
+    assert world.means() == {("d1", 1): 6} and hub.reporter.damaged == 1

@@ -1,0 +1,99 @@
+"""Real hubs, brokers and nodes."""
+
+import gzip
+import json
+import signal
+import socket
+import threading
+import time
+
+import pytest
+
+from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto, needs_rabbitmq
+from tests.hub.network import TOKEN, Devices, Network, misfits
+from tests.node.tier import until
+from tests.site.cities import country, vicinal
+from vicinal.core.timing import Timing
+from vicinal.hub import log
+from vicinal.site import paths
+
+pytestmark = pytest.mark.live
+TIMING = Timing(2, 2)
+
+
+@pytest.mark.parametrize(
+    ("broker_type", "faults"),
+    [
+        pytest.param(Mosquitto, ["kill h1", "wipe h2", "pause h1", "stop h2"], marks=needs_mosquitto),
+        pytest.param(RabbitMQ, ["kill h1"], marks=needs_rabbitmq),
+    ],
+)
+def test_every_confirmed_reading_counts_once_while_hubs_fail_in_turn(tmp_path, broker_type, faults):
+    with broker_type(tmp_path) as broker, Network(tmp_path / "site", country(80), broker.port, TIMING) as net:
+        net.tier.start()
+        net.start()
+        net.await_twins()
+        devices = Devices([f"dev{n}" for n in range(80)], broker.port, net.urls.values(), TIMING.period_s)
+        (sending := threading.Thread(target=devices.run)).start()
+        try:
+            for fault, hub in map(str.split, faults):
+                time.sleep(2)
+                if fault == "pause":
+                    net.pause(hub, 4)
+                else:
+                    ending = net.wipe(hub) if fault == "wipe" else net.kill(hub, SIGNALS[fault])
+                    assert fault != "stop" or ending == 0
+                    until(lambda: net.ask(*net.hubs, "/safe-to-stop")[0] == 503)
+                    net.start(hub)
+                net.await_twins()
+        finally:
+            devices.is_stopping = True
+            sending.join()
+        first, last = (TIMING.window_at(devices.sent[at].sent_s) for at in (0, -1))
+        time.sleep(4)
+        assert all(each.confirmed_s for each in devices.sent)
+        until(lambda: not misfits(devices.sent, net.exact(range(first - 1, last + 2)), TIMING), 30)
+        until(lambda: "The site is healthy" in vicinal("status", net.site.path, code=None), 30)
+
+
+SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM}
+
+
+@needs_mosquitto
+def test_a_hub_answers_any_request_and_outlasts_a_damaged_log(tmp_path):
+    with Mosquitto(tmp_path) as broker, Network(tmp_path / "site", country(8), broker.port, TIMING) as net:
+        net.tier.start()
+        net.start()
+        net.await_twins()
+        time_s = time.time()
+        body = json.dumps({"id": "dev1", "pm25": 5, "time": time_s}).encode()
+
+        def post(data, **headers):
+            return net.ask("h1", "/v1/readings", data, **headers)
+
+        assert post(gzip.compress(body), Content_Encoding="gzip") == (202, '{"readings":1,"problems":[]}')
+        assert post(body, Authorization="Bearer wrong")[0] == 401 and post(None)[0] == 405
+        assert net.ask("h1", "/elsewhere")[0] == 404 and net.ask("h1", "/readyz") == (200, "ok\n")
+        assert post(b"x", Content_Encoding="gzip")[0] == 400 and post(b" " * 300_000)[0] == 413
+        head = f"POST /v1/readings HTTP/1.1\r\nAuthorization: Bearer {TOKEN}\r\n".encode()
+        head += b"Content-Length: %d\r\n\r\n"
+        hub = net.site.settings.hubs[0]
+        with socket.create_connection((hub.host, hub.port)) as link:
+            link.sendall(
+                head % len(body) + body + head % 1 + b"{" + b"GET /healthz HTTP/1.1\r\n\r\nnonsense\r\n\r\n"
+            )
+            answers = b"".join(iter(lambda: link.recv(4096), b""))
+        assert [each[:3] for each in answers.split(b"HTTP/1.1 ")[1:5]] == [b"202", b"422", b"200", b"400"]
+        assert net.metrics("h1")["messages_total"] == 3
+        assert "already running" in vicinal("hub", net.site.path, "--id", "h1", code=2)
+
+        net.kill("h1", signal.SIGTERM)
+        (paths.hub_data(net.site.path, "h1") / log.NAME).write_bytes(b"damaged" * 1000)
+        net.start("h1")
+        net.await_twins()
+        net.wipe("h2")
+        until(lambda: post(json.dumps({"id": "dev1", "pm25": 9, "time": time_s // 2 * 2}).encode())[0] == 202)
+        window = TIMING.window_at(time_s)
+        until(lambda: net.exact([window])["dev1"] == {window: 7})
+        for trouble in "the log was damaged", "rests on one disk":
+            until(lambda: trouble in vicinal("status", net.site.path, code=None))  # noqa: B023

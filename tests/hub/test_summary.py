@@ -1,0 +1,86 @@
+"""A hub's reports, beside a gateway's."""
+
+import numpy as np
+import pytest
+
+from tests.hub.world import START_S, World, lists_of, roster
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.report import decode_report, error_sds
+from vicinal.core.timing import Timing
+from vicinal.core.traits import ReadingType, Traits
+from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.hub.readings import Readings
+from vicinal.hub.summary import reports_of
+
+
+def report_of(own, timing, values):
+    """`values` is (sensors, periods), NaN where missing."""
+    index = lists_of(timing, (0, [own])).index_at(0)
+    rows, periods = np.nonzero(values == values)
+    stamps = 2000 * timing.period_s * periods + 1000
+    readings = Readings(index.keys[rows], stamps.astype("<u4"), values[rows, periods].astype("<f4"))
+    return reports_of(index, np.array([0]), 7, readings.distinct()[0], Readings.joined([]), timing, "site")[0]
+
+
+@pytest.mark.parametrize("timing", [Timing(10, 10), Timing(10, 2)])
+def test_whole_silent_and_impossible_sensors_give_the_bytes_of_a_gateway(timing):
+    own = roster("g", "abcdefgh")
+    values = np.random.default_rng(0).integers(30, 34, (24, timing.readings)).astype(np.float32)
+    values[[3, 5]], values[9], values[10] = np.nan, 500, 3276.7
+    assert report_of(own, timing, values) == Aggregator(own, timing, DEFAULT_KINDS, "site").close(7, values)
+
+
+@pytest.mark.parametrize("process", ["noise", "walk", "trend"])
+@pytest.mark.parametrize("gaps", ["scattered", "ending"])
+def test_the_errors_of_part_filled_means_cover_the_truth(process, gaps):
+    timing, chance, own = Timing(60, 6), np.random.default_rng(1), roster("g", map(str, range(600)), ["pm25"])
+    steps = chance.standard_t(4, (600, 10)) * chance.choice([0.3, 3, 8], (600, 1))
+    truth = (
+        300 + {"noise": steps, "walk": steps.cumsum(axis=1), "trend": steps[:, :1] * np.arange(10)}[process]
+    )
+    lost = (
+        chance.random((600, 10)) < 0.3
+        if gaps == "scattered"
+        else np.arange(10) > chance.integers(0, 9, (600, 1))
+    )
+    report = decode_report(report_of(own, timing, np.where(lost, np.nan, truth)))
+    sds = error_sds(report, np.array(own.kinds), 10)
+    errors = np.abs(np.frombuffer(report.means, "<f4") - truth.mean(axis=1))[sds > 0] / sds[sds > 0]
+    assert len(errors) > 500 and np.mean(errors < 1.96) >= 0.93
+
+
+def results_of(timing, stamps_s, values, traits=0):
+    """By window: what was received, the count, the mean, and whether it is exact."""
+    world = World(lists_of(timing, (0, [roster("g", ["d"], ["pm25"], traits)])), hubs=1)
+    world.run(4 * timing.window_s)
+    for stamp_s, value in zip(stamps_s, values, strict=True):
+        world.publish("d", time=START_S + stamp_s, pm25=value)
+    world.run(3)
+    return {
+        key[0] - timing.window_at(START_S): each for key, each in world.nodes.results.items()
+    }, world.losses()
+
+
+def test_a_restamped_copy_counts_once_also_across_a_close():
+    found, _ = results_of(Timing(2, 2), [0.5, 0.58, 1.97, 2.03, 3], [4, 4, 8, 8, 20])
+    assert found == {0: (3, 1, 6, True), 1: (2, 1, 20, True)}
+
+
+def test_two_values_under_one_stamp_are_named_and_not_exact():
+    found, losses = results_of(Timing(2, 2), [1, 1], [4, 9])
+    assert not found[0][3] and "another value has the same stamp: d/pm25" in losses[0]
+
+
+def test_jitter_fills_each_period_and_a_hole_in_a_fast_rhythm_is_not_exact():
+    assert results_of(Timing(3, 1), [0.9, 2.05, 2.9], [1, 2, 6])[0] == {0: (3, 3, 3, True)}
+    stamps_s = [0.1 + 0.4 * turn for turn in range(10) if turn != 7]
+    found, _ = results_of(Timing(2, 2), stamps_s, range(9))
+    assert found == {0: (5, 1, 2, True), 1: (4, 1, 6.5, False)}
+
+
+def test_a_mean_fills_the_periods_that_it_covers_and_must_be_of_one_that_has_ended():
+    traits = Traits(2, ReadingType.MEAN_START).packed()
+    found, losses = results_of(Timing(4, 1), [0, 2, 4, 30], [10, 20, 7, 1], traits)
+    assert found == {0: (4, 4, 15, True), 1: (2, 2, 7, False)} and len(losses) == 1
+    found, _ = results_of(Timing(2, 2), [4], [10], Traits(4, ReadingType.MEAN_END).packed())
+    assert found == {1: (1, 1, 10, True)}

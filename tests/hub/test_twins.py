@@ -1,0 +1,288 @@
+"""Twins give the results of one hub that heard everything, whatever befalls one of them at a time."""
+
+import random
+from collections import Counter
+from itertools import combinations
+
+import pytest
+
+from tests.hub.world import MQTT, START_S, STEP_S, World, lists_of, message, roster
+from vicinal.core.report import decode_report
+from vicinal.core.timing import Timing
+from vicinal.hub.streams import Delivery
+
+DEVICES = [f"d{n}" for n in range(12)]
+
+
+def world_of(timing=Timing(2, 2), **options):  # noqa: B008
+    world = World(lists_of(timing, (0, [roster("a", DEVICES[:5]), roster("b", DEVICES[5:])])), **options)
+    world.run(2)
+    for hub in world.hubs.values():
+        assert hub.session.is_subscribed
+    return world
+
+
+def dated_messages(chance, timing, windows):
+    """With gaps, extra readings, fast sensors, restamped copies, conflicts and impossible values."""
+    messages = []
+    for device in DEVICES:
+        gap_s = timing.period_s * chance.choice([1, 1, 1, 0.25, 0.5, 3])
+        for turn in range(round(windows * timing.window_s / gap_s)):
+            # A copy across a close is told only if it comes second, so none is stamped so near one.
+            time_s = round(START_S + (turn + chance.choice([0.5, chance.random()])) * gap_s, 3)
+            near_close = not 0.3 < time_s % timing.window_s < timing.window_s - 0.3
+            fields = {"pm25": chance.choice([8, 9, 1e6, round(chance.uniform(5, 50), 1)])}
+            fields |= {"noise": round(chance.uniform(40, 80), 1)} if chance.random() < 0.8 else {}
+            if chance.random() < 0.85 and not near_close:
+                messages.append(message(device, time=time_s, **fields))
+                if chance.random() < 0.1:
+                    messages.append(message(device, time=time_s + 0.04, **fields))
+                if chance.random() < 0.05:
+                    messages.append(message(device, time=time_s, pm25=77))
+    return messages
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_everything(seed):
+    chance, timing = random.Random(seed), [Timing(2, 2), Timing(4, 1), Timing(6, 2)][seed % 3]
+    messages = dated_messages(chance, timing, windows=4)
+    alone, world = world_of(timing, hubs=1), world_of(timing, hubs=2 + (seed % 4 == 3))
+    alone.run(4 * timing.window_s)
+    for each in messages:
+        alone.broadcast("air/x", each)
+    alone.run(3)
+    world.run(3 * timing.window_s)
+    sends = [each for each in messages for _ in range(chance.choice([1, 1, 2, 3]))]
+    chance.shuffle(sends)
+    for payload in sends:
+        hub = chance.choice(list(world.hubs.values()))
+        if chance.random() < 0.5:
+            hub.session.add("air/x", payload)
+        else:
+            hub.post(payload, [])
+        if chance.random() < 40 / len(sends):
+            world.is_cut, world.nodes.is_up = chance.random() < 0.4, chance.random() < 0.8
+            world.run(chance.choice([STEP_S, 0.3, 1.5]))
+    world.is_cut, world.nodes.is_up = False, True
+    world.run(timing.window_s + 6)
+    assert len(alone.nodes.results) > 30
+    assert timing.readings == 1 or not all(each[3] for each in alone.nodes.results.values())
+    assert world.nodes.results == alone.nodes.results
+    assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
+
+
+class Senders:
+    """Each device sends once a window, in one of four ways, and a post is sent again until it gets 202."""
+
+    def __init__(self, world, chance):
+        self.world, self.chance, self.values, self.posts = world, chance, Counter(), []
+        self.phases = [chance.randrange(round(world.timing.window_s / STEP_S)) for _ in DEVICES]
+        self.is_sending = True
+
+    def run(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            self.world.run(STEP_S)
+            self.posts = [each for each in self.posts if not self._is_done(each)]
+            for at, phase in enumerate(self.phases):
+                if self.is_sending and self.world.steps % round(self.world.timing.window_s / STEP_S) == phase:
+                    self._send(at)
+
+    def _send(self, at):
+        self.values[DEVICES[at]] += 1
+        value = 100.0 * 1.03 ** self.values[DEVICES[at]]
+        payload = message(DEVICES[at], pm25=value, **({"time": self.world.now_s} if at % 2 else {}))
+        if at % 4 < 2:
+            self.world.broadcast("air/x", payload)
+        else:
+            self.posts.append([payload, [(0,)], 0.0])
+
+    def _is_done(self, post):
+        payload, answers, until_s = post
+        if answers and answers[0][0] == 202:
+            return True
+        hub = self.chance.choice(list(self.world.hubs.values()))
+        if (answers or self.world.now_s > until_s) and hub.core and not hub.is_paused:
+            post[1:] = [], self.world.now_s + 2
+            hub.post(payload, post[1], key=b"key")
+        return False
+
+    def check(self):
+        self.is_sending = False
+        self.run(3 * self.world.timing.window_s + 5)
+        assert not self.posts and not self.world.losses()
+        for device, count in self.values.items():
+            left = [100.0 * 1.03**turn for turn in range(1, count + 1)]
+            for (_, name, _), (received, _, mean, is_exact) in sorted(self.world.nodes.results.items()):
+                if name == device:
+                    sets = (each for size in range(received, 0, -1) for each in combinations(left[:8], size))
+                    own = next((each for each in sets if abs(sum(each) / len(each) - mean) < 1e-4), None)
+                    assert own and is_exact, device
+                    left = [each for each in left if each not in own]
+            assert not left, device
+
+
+def fail(world, senders, hub, fault, seconds):
+    if fault == "pause":
+        hub.is_paused = True
+    elif fault == "cut":
+        world.is_cut = True
+    elif fault == "reconnect":
+        hub.step()
+        hub.connect()
+    elif fault in ("commit", "tell"):
+        hub.step(dies_at=fault)
+    else:
+        hub.kill(wipe=fault != "kill")
+    senders.run(seconds)
+    if fault == "all":
+        hub.session.__init__(world.queue_max)
+        hub.has_session = False
+    world.is_cut = False
+    if hub.is_paused:
+        hub.resume()
+    elif not hub.core:
+        hub.start()
+
+
+@pytest.mark.parametrize("seed", [*range(10), 17, 22, 133, 267, 644])
+def test_every_confirmed_reading_counts_once_and_on_time_while_hubs_fail_in_turn(seed):
+    chance = random.Random(seed)
+    world = world_of(queue_max=chance.choice([30, 60, 10**6]))
+    senders, world.at_once = Senders(world, chance), chance.choice([7, 1000])
+    for hub in world.hubs.values():
+        hub.ahead_s = chance.choice([0, 0, -0.1, -0.6])
+    for _ in range(8):
+        senders.run(chance.uniform(0.1, 2))
+        fault = chance.choice(["kill", "commit", "tell", "wipe", "all", "pause", "cut", "reconnect"])
+        fail(world, senders, chance.choice(list(world.hubs.values())), fault, chance.choice([0.1, 0.7, 3, 9]))
+        senders.run(0.5)
+        while any(hub.core.lacks_cover(hub.now) for hub in world.hubs.values()):
+            senders.run(0.1)
+            assert world.steps < 10_000
+    windows = range(world.timing.window_at(START_S), world.window)
+    senders.check()
+    waits_s = [world.nodes.first_s[window] - world.timing.close_s(window) for window in windows]
+    assert max(waits_s) < 3.5
+
+
+def test_twins_send_the_same_bytes_within_half_a_second_of_a_close():
+    world = world_of()
+    Senders(world, random.Random(0)).run(9)
+    assert set(Counter(world.nodes.bodies).values()) == {2}
+    assert max(at_s - world.timing.close_s(window) for window, at_s in world.nodes.first_s.items()) < 0.5
+
+
+def test_a_post_is_answered_only_once_a_twin_has_synced_it_or_has_been_silent_for_a_second():
+    world, answers = world_of(), []
+    first, second = world.hubs.values()
+    second.is_paused = True
+    first.post(message("d0", time=world.now_s, pm25=5), answers)
+    world.run(0.8)
+    assert not answers
+    second.is_paused = False
+    world.run(2 * STEP_S)
+    assert answers == [(202, 1, ())] and not first.tally.counts["posts_on_one_disk"]
+    first.kill(wipe=True)
+    second.post(message("d1", time=world.now_s, pm25=6), answers)
+    world.run(0.8)
+    assert len(answers) == 1
+    world.run(3)
+    assert len(answers) == 2 and second.tally.counts["posts_on_one_disk"] == 1
+    assert second.core.lacks_cover(second.now) == "h1 is out of touch"
+    assert world.means() == {("d0", 1): 5, ("d1", 1): 6}
+
+
+def test_one_key_sent_to_both_hubs_at_once_counts_once_and_a_new_key_counts_again():
+    world, answers = world_of(), []
+    world.run(1.9)
+    world.hubs["h2"].ahead_s = 0.3
+    for hub in world.hubs.values():
+        hub.post(message("d0", pm25=5), answers, key=b"1")
+    world.run(4)
+    for hub, key in ("h2", b"1"), ("h1", b"2"):
+        world.hubs[hub].post(message("d0", pm25=5), answers, key=key)
+    world.run(4)
+    assert [each[0] for each in answers] == [202] * 4 and world.means() == {("d0", 1): 5, ("d0", 3): 5}
+
+
+def test_a_wiped_hub_copies_the_past_without_reporting_it_again_and_can_then_add_a_late_reading_alone():
+    world = world_of()
+    for _ in range(10):
+        world.publish("d0", time=world.now_s, pm25=10)
+        world.run(2)
+    world.run(4)
+    first, second = world.hubs.values()
+    first.kill(wipe=True)
+    first.start()
+    assert first.core.lacks_cover(first.now)
+    world.run(STEP_S * 3)
+    assert second.core.lacks_cover(second.now)
+    world.nodes.bodies.clear()
+    world.run(3)
+    assert not second.core.lacks_cover(second.now)
+    assert min(decode_report(each).window for each in world.nodes.bodies) >= world.window - 2
+    second.kill(wipe=True)
+    world.publish("d0", time=START_S + 3, pm25=20)
+    world.run(3)
+    assert world.means()["d0", 1] == 15
+
+
+def test_a_disk_that_has_gone_back_in_time_hides_no_later_reading_from_its_twin():
+    world = world_of()
+    first, second = world.hubs.values()
+    old = first.disk._db.serialize()
+    for _ in range(20):
+        first.post(message("d0", time=world.now_s, pm25=1), [])
+        world.run(0.2)
+    first.kill()
+    first.disk._db.deserialize(old)
+    world.is_cut, world.nodes.is_up = True, False
+    first.start()
+    world.run(3)
+    first.post(message("d1", time=START_S, pm25=2), [])
+    world.run(0.2)
+    world.is_cut = False
+    world.run(2)
+    first.kill(wipe=True)
+    world.nodes.is_up = True
+    world.run(12)
+    assert world.means()["d1", 0] == 2 and not second.disk.owed_windows()
+
+
+def test_a_hub_that_is_behind_leaves_the_window_to_its_twin_and_alone_sends_what_it_has():
+    world = world_of()
+    first, second = world.hubs.values()
+    second.kill()
+    world.run(2)
+    world.at_once = 1
+    for turn in range(170):
+        world.publish("d0", time=START_S + 4 + turn / 100, pm25=turn)
+    world.run(12)
+    assert 4.9 < world.nodes.first_s[world.timing.window_at(START_S + 4)] - (START_S + 6) < 5.4
+    world.run(20)
+    assert world.means()["d0", 2] == 84.5 and not first.core.state.unfit
+
+
+def test_what_no_hub_can_date_is_withheld_and_named_and_a_retained_message_needs_a_time():
+    world = world_of(queue_max=1010)
+    for hub in world.hubs.values():
+        hub.kill()
+    for turn in range(1100):
+        world.publish("d0", pm25=turn)
+    world.run(20)
+    for hub in world.hubs.values():
+        hub.start()
+    world.run(8)
+    kept = [message("d1", pm25=1), message("d2", pm25=2, time=START_S)]
+    hub.core.streams.take(MQTT, Delivery(["air/x"] * 2, kept, {0, 1}), hub.now)
+    world.run(3)
+    assert world.means() == {("d2", 0): 2} and 1000 < len(hub.uncounted) <= 1010
+    assert all("its queue may have overflowed" in each for each in world.losses()) and world.losses()
+
+
+def test_an_overflow_that_a_twin_covers_is_named_and_loses_nothing():
+    world = world_of(queue_max=20)
+    senders, first = Senders(world, random.Random(1)), world.hubs["h1"]
+    fail(world, senders, first, "pause", 8)
+    senders.check()
+    assert "its queue overflowed" in first.notices.current()["gap"]

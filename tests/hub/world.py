@@ -1,0 +1,261 @@
+"""Hubs' real cores, logs and reports, on a virtual clock, with a broker and nodes that a test controls."""
+
+import json
+from collections import deque
+
+import msgspec
+import numpy as np
+
+from vicinal.core.hub_list import Group, HubLists, HubTerm
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.report import decode_report, received_counts
+from vicinal.core.report_columns import Columns
+from vicinal.core.reportcheck import RosterFacts, find_faults, out_of_range
+from vicinal.core.roster import Roster
+from vicinal.gateway.inputs.settings import HttpSettings, Inputs, MqttSettings
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.claims import tag_of
+from vicinal.hub.core import HubCore, Identity
+from vicinal.hub.filing import Now
+from vicinal.hub.held import decoded
+from vicinal.hub.lists import Lists
+from vicinal.hub.log import CLAIMS, Log
+from vicinal.hub.posting import Post
+from vicinal.hub.reporting import Reporter
+from vicinal.hub.streams import Delivery, tick_at
+from vicinal.hub.ticks import Tick
+from vicinal.hub.twins import FORMAT, Feed, Frame, Hello
+
+START_S = 1_800_000_000
+STEP_S = 0.05
+MQTT, HTTP = "[mqtt]", "[http]"
+KINDS = "temperature", "pm25", "noise"
+
+
+def roster(group, devices, kinds=KINDS, traits=0):
+    rows = [(device, DEFAULT_KINDS.named(kind).code) for device in sorted(devices) for kind in kinds]
+    ids, codes = zip(*sorted(rows), strict=True)
+    return Roster(
+        group, ids, codes, (0.0,) * len(ids), (0.0,) * len(ids), (traits,) * len(ids) if traits else ()
+    )
+
+
+def lists_of(timing, *terms):
+    """Each term is its first window and its rosters, and any groups that it ends."""
+    given = [
+        HubTerm(first, DEFAULT_KINDS, 35, tuple(Group(each, ("n1",)) for each in rosters), tuple(gone))
+        for first, rosters, *gone in terms
+    ]
+    return Lists(HubLists(len(terms), tuple(given), (), frozenset({"pole-1"})), timing)
+
+
+def inputs_of(**settings):
+    settings = {"format": "json"} | settings
+    mqtt = MqttSettings(url="mqtt://broker/air/#", **settings)
+    return Inputs(mqtt=mqtt, http=HttpSettings(token="x" * 16, **settings))
+
+
+class Nodes:
+    """Checks every report as real nodes do, and takes each sensor from the report that has received most."""
+
+    def __init__(self, timing):
+        self.timing, self.is_up, self.bodies = timing, True, []
+        self.results, self.first_s = {}, {}
+
+    def take(self, body, own, now_s):
+        report = decode_report(body)
+        assert not find_faults([report], [RosterFacts.of(own, "site")], self.timing, DEFAULT_KINDS)
+        assert not out_of_range(
+            Columns([report], self.timing.readings), [bytes(own.kinds)], self.timing, DEFAULT_KINDS
+        )
+        assert now_s >= self.timing.close_s(report.window)
+        self.bodies.append(body)
+        self.first_s.setdefault(report.window, now_s)
+        counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")
+        short = np.frombuffer(report.short, "<u2")
+        for at, received in enumerate(received_counts([report]).tolist()):
+            key = report.window, own.sensors[at], DEFAULT_KINDS[own.kinds[at]].name
+            is_exact = counts[at] == self.timing.readings and at not in short
+            if received > self.results.get(key, (0,))[0]:
+                self.results[key] = received, int(counts[at]), float(means[at]), bool(is_exact)
+
+
+class Session:
+    """A broker's queue for one hub. What is not acknowledged comes again."""
+
+    def __init__(self, limit):
+        self.queue, self.in_flight, self.limit, self.is_subscribed = deque(), [], limit, False
+
+    def add(self, topic, payload):
+        if len(self.queue) < self.limit and (self.is_subscribed or not topic.startswith("air/")):
+            self.queue.append((topic, payload))
+
+
+class SimulatedHub:
+    def __init__(self, world, name):
+        self.world, self.name, self.disk = world, name, Log(None)
+        self.core, self.is_paused, self.is_proved, self.ahead_s = None, False, True, 0.0
+        self.session, self.has_session = Session(world.queue_max), False
+        self.tally, self.notices, self.uncounted, self.awake_s = Tally(), Notices(name), [], 0.0
+        self.start()
+
+    @property
+    def now(self):
+        return Now(self.world.now_s + self.ahead_s, self.is_proved, self.awake_s)
+
+    def start(self):
+        self.disk.begin_run()
+        twins = tuple(name for name in self.world.names if name != self.name)
+        own = Identity("site", self.name, twins, "secret")
+        self.core = HubCore(
+            own, self.world.inputs, self.world.lists, self.disk, self.tally, self.notices, self.now
+        )
+        self.reporter, self.stream = (
+            Reporter(self.disk, "site", self.world.timing),
+            self.core.streams.by_name[MQTT],
+        )
+        self.calls = {}
+        """By the twin that feeds it: the feed, and the frames on their way."""
+        self.connect()
+
+    def connect(self):
+        session = self.session
+        session.queue.extendleft(reversed(session.in_flight))
+        session.in_flight, self.tick, self.opened_s = [], Tick.before_first(self.name), self.awake_s
+        self.core.streams.connected(MQTT, self.has_session, self.now)
+        self.stream.ticks.is_subscribed, self.has_session = session.is_subscribed, True
+
+    def kill(self, wipe=False):
+        if self.core:
+            self.core.posting.refuse_all("killed")
+        self.core, self.is_paused = None, False
+        for other in self.world.hubs.values():
+            other.calls.pop(self.name, None)
+        if wipe:
+            self.disk = Log(None)
+
+    def resume(self):
+        self.is_paused = False
+        self.core.note_pause(self.now)
+
+    def post(self, payload, answers, key=b""):
+        tag = tag_of(HTTP, key, payload) if key else 0
+        self.core.posting.waiting.append(
+            Post(HTTP, payload, self.now.wall_s, lambda *a: answers.append(a), tag)
+        )
+
+    def step(self, dies_at=""):
+        """One round. It may be killed before its `commit`, or before it can `tell` of that."""
+        self.awake_s += STEP_S
+        self._tick()
+        self._read()
+        core, entry = self.core, self.core.seal(self.now)
+        if dies_at == "commit":
+            return self.kill()
+        if entry:
+            self.disk.commit(entry)
+        if dies_at == "tell":
+            return self.kill()
+        state = core.committed(entry, self.disk.head, self.now)
+        self.session.in_flight = []
+        for other in self.world.hubs.values():
+            if other.core and (call := other.calls.get(self.name)):
+                call[1].append(msgspec.msgpack.encode(call[0].frame(entry.own, state)))
+                if not call[0].is_complete:
+                    call[1].append(msgspec.msgpack.encode(call[0].catching_up(call[0].read_page(), state)))
+        return self._keep_up()
+
+    def _tick(self):
+        if (
+            self.is_proved
+            and self.world.passes_ticks
+            and (number := tick_at(self.now.wall_s)) != self.tick.number
+        ):
+            self.tick = Tick(self.tick.publisher, self.tick.serial + 1, number)
+            self.world.broadcast(self.stream.topic, self.tick.signed(self.stream.secret))
+        if self.stream.ticks.has_dated or self.awake_s > self.opened_s + 6:
+            self.session.is_subscribed = self.stream.ticks.is_subscribed = True
+
+    def _read(self):
+        world, session = self.world, self.session
+        for name in self.core.twins:
+            other = world.hubs[name]
+            if world.is_cut:
+                self.calls.pop(name, None)
+            elif name not in self.calls and other.core and not other.is_paused:
+                hello = Hello(FORMAT, "site", self.core.twins[name].cursor)
+                self.calls[name] = Feed(other.disk, hello, other.core.state, world.window), deque()
+            while name in self.calls and self.calls[name][1]:
+                frame = msgspec.msgpack.decode(self.calls[name][1].popleft(), type=Frame)
+                self.core.hear_twin(name, frame, self.now)
+        if session.queue:
+            session.in_flight = [
+                session.queue.popleft() for _ in range(min(len(session.queue), world.at_once))
+            ]
+            topics, payloads = map(list, zip(*session.in_flight, strict=True))
+            self.core.streams.take(MQTT, Delivery(topics, payloads, set()), self.now)
+
+    def _keep_up(self):
+        core, world, streams = self.core, self.world, self.core.streams
+        while self.is_proved and core.is_ready(self.now) and (task := core.agenda.next_task(self.awake_s)):
+            job = self.reporter.job(core.filing.lists, task.window, task.is_live)
+            for group, body in job.reports.items() if world.nodes.is_up else ():
+                world.nodes.take(body, job.index.groups[group].roster, world.now_s)
+            if job.conflicts:
+                core.filing.count("conflicts", np.array(job.conflicts))
+            failed, stored_s = ((), world.now_s) if world.nodes.is_up else (job.reports, 0.0)
+            core.agenda.done(task, self.reporter.settle(job, failed, stored_s), False, 0.0, self.awake_s)
+        while (window := core.agenda.next_merge()) is not None:
+            if window != CLAIMS:
+                self.reporter.merge(window)
+            core.agenda.merged(window)
+        numbers, streams.to_withhold = streams.to_withhold, []
+        for number in numbers:
+            self.uncounted += decoded(self.disk.one_held(number)).heard().value.tolist()
+            streams.release(number)
+        for number in streams.to_reread():
+            streams.reread(number, decoded(self.disk.one_held(number)), self.now)
+
+
+class World:
+    def __init__(self, lists, hubs=2, inputs=None, queue_max=10**9):
+        self.lists, self.timing, self.inputs = lists, lists.timing, inputs or inputs_of()
+        self.names, self.queue_max, self.at_once = [f"h{n + 1}" for n in range(hubs)], queue_max, 10**9
+        self.steps, self.is_cut, self.passes_ticks = 0, False, True
+        self.nodes, self.hubs = Nodes(self.timing), {}
+        for name in self.names:
+            self.hubs[name] = SimulatedHub(self, name)
+
+    @property
+    def now_s(self):
+        return START_S + self.steps * STEP_S + 0.001
+
+    @property
+    def window(self):
+        return self.timing.window_at(self.now_s)
+
+    def broadcast(self, topic, payload):
+        for hub in self.hubs.values():
+            hub.session.add(topic, payload)
+
+    def publish(self, device, **fields):
+        self.broadcast(f"air/{device}", message(device, **fields))
+
+    def run(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            self.steps += 1
+            for hub in self.hubs.values():
+                if hub.core and not hub.is_paused:
+                    hub.step()
+
+    def means(self, kind="pm25"):
+        """By device and window from the first."""
+        first = self.timing.window_at(START_S)
+        return {(d, w - first): each[2] for (w, d, k), each in self.nodes.results.items() if k == kind}
+
+    def losses(self):
+        return [text for hub in self.hubs.values() for text in hub.tally.losses.current()]
+
+
+def message(device, **fields):
+    return json.dumps({"id": device} | fields).encode()
