@@ -1,10 +1,10 @@
 """A standard trial with stand-ins for the gateways, so cheap that they can share the nodes' own six cores.
 
-    python benchmarks/scale/bare.py TRIAL DIR
+    python benchmarks/scale/bare.py TRIAL DIR [--transport https]
 
-It is for profiling nodes, and for timing a change against the one before. The stand-ins keep two TLS
-connections, hedge and fail over, but they have no spool or clock check, and no answer is checked. Use
-`rows.py` for results. DIR keeps the site and its reports for later runs.
+It is for profiling nodes, and for timing a change against the one before. The stand-ins send datagrams or
+keep two TLS connections. They hedge and fail over, but have no spool or clock check, and no answer is
+checked. Use `rows.py` for results. DIR keeps the site and its reports for later runs.
 """
 
 import contextlib
@@ -28,20 +28,25 @@ import numpy as np
 import typer
 from rows import TRIALS
 
+from vicinal.core import coap
 from vicinal.core.channels import has_leq
 from vicinal.core.estimates import Reason
 from vicinal.core.process import usable_cores
 from vicinal.core.report import FORMAT, PLAIN_FORMAT, Batch, Outcome, Receipt, Report
 from vicinal.gateway.uplink.http import CONNECT_S_MAX
+from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.live.harness import prepare
 from vicinal.live.scenario import Scene, Story
 from vicinal.results import codec
+from vicinal.site import paths
+from vicinal.site.auth.bearer import sender_id, token_proof
+from vicinal.site.auth.node_key import NodeKey
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
 from vicinal.storage.reader import BlockReader
 from vicinal.testing.bench.city import MeasuredCity
 from vicinal.testing.bench.costs import Costs
-from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.fault import Fault, Transport
 from vicinal.testing.bench.light import ACKS
 from vicinal.testing.bench.outcome import Records, gather_stored
 from vicinal.testing.bench.run import LOSS, plan_fault, share_cores
@@ -49,6 +54,7 @@ from vicinal.testing.bench.run import LOSS, plan_fault, share_cores
 GATEWAYS_A_PROCESS = 5000
 LEAD_IN_S, MINUTES = 40, 1.2
 HEDGE_S, RETRY_S, LOSSY_DELAY_S = 3.0, 1.0, 0.1
+DATAGRAM_HEDGE_S, RESEND_S, REFUSED_S, SOCKETS = 1.5, 0.7, 15.0, 64
 SOCKET_S = 0.002
 """The pause after each pass over the sockets, which makes the next one longer and so cheaper."""
 HEAD = b"POST /v1/reports HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %b\r\nContent-Length: %d\r\n\r\n%b"
@@ -81,9 +87,14 @@ def record(site: Site, story: Story) -> None:
             cut(np.full((part & loud).sum(), 0.5, "<f4"), np.bincount(owner, part & loud)),
         )
         made.append(list(map(encode, zip(*columns, strict=True))))
+    keys = {node.name: NodeKey(paths.node_key(site.path, node.name)) for node in site.settings.nodes}
+
+    def secrets_by_port(file: GatewayFile) -> dict[int, bytes]:
+        return {link.port: keys[link.name].secret(token_proof(file.token)).value for link in file.links}
+
     files = (GatewayFile.load(site.path, name, site.settings) for name in city.gateway_ids)
     gateways = [
-        (f.roster.gateway, f.roster.digest(), f.token.encode(), [link.port for link in f.links], arrays)
+        (f.roster.gateway, f.roster.digest(), f.token.encode(), secrets_by_port(f), arrays)
         for f, arrays in zip(files, zip(*made, strict=True), strict=True)
     ]
     for number in range(processes := -(-len(gateways) // GATEWAYS_A_PROCESS)):
@@ -91,8 +102,9 @@ def record(site: Site, story: Story) -> None:
 
 
 class StandIn:
-    def __init__(self, name: str, digest: int, token: bytes, ports: list[int], arrays: list[bytes]) -> None:
-        self.name, self.digest, self.token, self.ports, self.arrays = name, digest, token, ports, arrays
+    def __init__(self, name: str, digest: int, token: bytes, secrets: dict, arrays: list[bytes]) -> None:
+        self.name, self.digest, self.token, self.secrets, self.arrays = name, digest, token, secrets, arrays
+        self.ports = list(secrets)
         self.lines: dict[int, Line] = {}
         self.unsent: dict[int, bytes] = {}
         self.schedule, self.acknowledged, self.turn = 0, None, 0
@@ -195,12 +207,15 @@ class Fleet:
             self.close(line)
 
     def post(self, line: Line) -> None:
+        body = self.batch(line)
+        line.socket.write(HEAD % (line.gateway.token, len(body), body))
+
+    def batch(self, line: Line, **more: float) -> bytes:
         gateway = line.gateway
         line.windows = [window for window in line.windows if window in gateway.unsent]
         reports = [gateway.unsent[window] for window in line.windows]
         known = {"schedule": gateway.schedule, "steady": True, "acknowledged": gateway.acknowledged}
-        body = encode(Batch(gateway.name, time.time(), reports, plan=1, format=FORMAT, **known))
-        line.socket.write(HEAD % (gateway.token, len(body), body))
+        return encode(Batch(gateway.name, time.time(), reports, plan=1, format=FORMAT, **known, **more))
 
     def attempt(self, line: Line, step) -> None:
         try:
@@ -258,9 +273,84 @@ class Fleet:
         line.socket.close()
 
 
+class DatagramLine:
+    """A security context. `windows` are those of the request that is under way."""
+
+    secure = True
+
+    def __init__(self, gateway: StandIn, port: int) -> None:
+        self.gateway, self.port, self.windows, self.answered_s = gateway, port, None, 0.0
+        self.client = OscoreClient(gateway.secrets[port], sender_id(token_proof(gateway.token.decode())))
+        self.request = self.body = self.blocks = b""
+
+
+class DatagramFleet(Fleet):
+    """Its gateways share sockets, and tell their answers apart by CoAP's token."""
+
+    def __init__(self, story: Story, gateways: list[StandIn]) -> None:
+        super().__init__(story, gateways)
+        self.sockets, self.waiting, self.refused_s = {}, {}, Counter()
+
+    def deliver(self, gateway: StandIn, window: int, turn: int) -> None:
+        if window in gateway.unsent and window >= self.live:
+            ports = sorted(gateway.ports, key=lambda port: time.time() - self.refused_s[port] < REFUSED_S)
+            gateway.turn = turn
+            self.ask(gateway, ports[turn % len(ports)], [window])
+            self.at(time.time() + DATAGRAM_HEDGE_S, self.deliver, gateway, window, turn + 1)
+
+    def ask(self, gateway: StandIn, port: int, windows: list[int]) -> None:
+        line = gateway.lines.get(port) or gateway.lines.setdefault(port, DatagramLine(gateway, port))
+        if line.windows != [self.live] or windows == [self.live]:
+            line.windows = windows[-max(1, 800 // len(gateway.arrays[0]) // 2) :]
+            self.post(line)
+
+    def post(self, line: DatagramLine, block: bytes = b"") -> None:
+        if not block:
+            line.body, line.blocks = self.batch(line, echo_held_s=time.time() - line.answered_s), b""
+        self.waiting.pop(line.request[2:8], None)
+        line.request = line.client.request(line.body, block)
+        self.waiting[line.request[2:8]] = line
+        self.transmit(line, line.request, RESEND_S)
+
+    def transmit(self, line: DatagramLine, request: bytes, gap_s: float) -> None:
+        if request[2:8] not in self.waiting or gap_s > 4 * RESEND_S:
+            return
+        if (udp := self.sockets.get(key := (line.port, line.gateway.digest % SOCKETS))) is None:
+            udp = self.sockets[key] = socket.socket(type=socket.SOCK_DGRAM)
+            udp.setblocking(False)
+            udp.connect(("127.0.0.1", line.port))
+            self.lines[udp.fileno()] = udp
+            self.poll.register(udp, select.EPOLLIN)
+        self.events["datagrams"] += 1
+        self.attempt(udp, lambda udp: udp.send(request))
+        self.at(time.time() + gap_s, self.transmit, line, request, 2 * gap_s)
+
+    def attempt(self, udp: socket.socket, step) -> None:
+        try:
+            step(udp)
+        except BlockingIOError:
+            pass
+        except ConnectionRefusedError:
+            self.refused_s[udp.getpeername()[1]] = time.time()
+
+    def advance(self, udp: socket.socket) -> None:
+        while data := udp.recv(2000):
+            if (line := self.waiting.pop(data[2:8], None)) and (answer := line.client.hear(data)):
+                line.answered_s, line.blocks = time.time(), line.blocks + answer.body
+                if answer.code == coap.UNAUTHORIZED or answer.next_block:
+                    self.post(line, answer.next_block)
+                else:
+                    self.settle(line, line.blocks)
+
+    def hang_up(self, gateway: StandIn) -> None:
+        """A context outlasts the network."""
+
+
 def send(site: str, story: Story, folder: str, name: str) -> None:
     gc.disable()
-    fleet = Fleet(story, [StandIn(*each) for each in pickle.loads(Path(site, f"{name}.pickle").read_bytes())])
+    fleet = (Fleet if story.https else DatagramFleet)(
+        story, [StandIn(*each) for each in pickle.loads(Path(site, f"{name}.pickle").read_bytes())]
+    )
     fleet.gateways.sort(key=lambda gateway: gateway.digest)
     for number in story.played:
         fleet.at(
@@ -280,16 +370,17 @@ def overloaded(live: MeasuredCity, window: int) -> int:
     return int(count)
 
 
-def main(name: str, folder: Path) -> None:
+def main(name: str, folder: Path, transport: Transport = Transport.AUTO, gateways: int = 0) -> None:
     trial, os.environ["PYTHONPATH"] = (
         TRIALS[name],
         f"{os.environ.get('PYTHONPATH', '')}:{Path(__file__).parent}",
     )
     if not folder.exists():
         options = {"sensors_per_gateway": trial.sensors_per_gateway, "lead_in_s": LEAD_IN_S, "light": True}
-        story = prepare(folder, trial.gateways, MINUTES, history=0, loss=LOSS, **options)
+        story = prepare(folder, gateways or trial.gateways, MINUTES, history=0, loss=LOSS, **options)
         record(Site.open(folder), story.starting(time.time()))
-    msgspec.structs.replace(Story.load(folder), reconnect=trial.fault == Fault.RECONNECT).save(folder)
+    ways = {"reconnect": trial.fault == Fault.RECONNECT, "https": transport == Transport.HTTPS}
+    msgspec.structs.replace(Story.load(folder), **ways).save(folder)
     shutil.rmtree(folder / "data", ignore_errors=True)
     with MeasuredCity(folder) as live:
         story, unknown = live.story, []

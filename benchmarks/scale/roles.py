@@ -29,7 +29,7 @@ from vicinal.testing.bench import tape
 from vicinal.testing.bench.city import MeasuredCity
 from vicinal.testing.bench.costs import Costs
 from vicinal.testing.bench.display import measurements, verdict
-from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.fault import Fault, Transport
 from vicinal.testing.bench.outcome import Records, gather, gather_fed, gather_stored
 from vicinal.testing.bench.run import LOSS, plan_fault, zones_of
 from vicinal.testing.chaos import roles
@@ -147,10 +147,12 @@ def gateways(
     out: Out,
     per_process: Annotated[int | None, typer.Option(help="By default 1, or 100 past 1,000 gateways.")] = None,
     light: Annotated[bool, typer.Option(help="As `vicinal bench --light`.")] = False,
+    transport: Annotated[Transport, typer.Option(help="As in `vicinal bench`.")] = Transport.AUTO,
     linger: roles.Linger = 30,
 ) -> None:
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
     with MeasuredCity(site, start, data) as live:
+        live.https = transport == Transport.HTTPS
         own = live.gateways[share::of]
         if not own or not 0 <= share < of:
             raise InputError(f"share {share} of {of} holds none of the {len(live.gateways)} gateways")

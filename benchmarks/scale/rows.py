@@ -15,7 +15,7 @@ import msgspec
 import typer
 
 from vicinal.live.signals import interrupt_on_termination
-from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.fault import Fault, Transport
 from vicinal.testing.bench.run import Trial, run
 
 TRIALS = {
@@ -41,11 +41,13 @@ def main(
     minutes: float = 1.5,
     gateways: Annotated[int | None, typer.Option(help="In place of the trial's own number.")] = None,
     cores: Annotated[int, typer.Option(help="For each node.")] = 2,
+    transport: Transport = Transport.AUTO,
     keep: Annotated[Path | None, typer.Option(help="Run in this new folder, and keep it.")] = None,
 ) -> None:
     interrupt_on_termination()
     trial = TRIALS[name]
     trial = replace(trial, gateways=gateways or trial.gateways, minutes=minutes, cores=cores, light=True)
+    trial = replace(trial, transport=transport)
     with tempfile.TemporaryDirectory() as folder:
         result = run(
             trial, keep or Path(folder), tapes=scratch / f"{trial.gateways}x{trial.sensors_per_gateway}"

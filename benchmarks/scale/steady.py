@@ -138,20 +138,19 @@ class Https:
 class Datagrams:
     def __init__(self, folder: Path, gateways: list[StandIn]) -> None:
         from vicinal.gateway.uplink.oscore_client import OscoreClient
-        from vicinal.node.ingest.keyring import NodeKeyring
         from vicinal.site import paths
         from vicinal.site.auth.bearer import sender_id
-        from vicinal.site.auth.oscore import master_secret
+        from vicinal.site.auth.node_key import NodeKey
 
         self.sockets, self._asking = [], {}
         for node in {each.node for each in gateways}:
-            key = NodeKeyring(paths.node_key(folder, node), Mock())._keys[0]
+            key = NodeKey(paths.node_key(folder, node))
             for number, each in enumerate(each for each in gateways if each.node == node):
                 if number % GATEWAYS_A_SOCKET == 0:
                     self.sockets.append(socket.socket(type=socket.SOCK_DGRAM))
                     self.sockets[-1].connect(("127.0.0.1", each.port))
                 each.socket, proof = self.sockets[-1], token_proof(each.token)
-                each.client = OscoreClient(master_secret(key, proof), sender_id(proof))
+                each.client = OscoreClient(key.secret(proof).value, sender_id(proof))
                 each.socket.send(each.client.request(b""))
                 each.client.hear(each.socket.recv(1 << 11))
         for each in self.sockets:

@@ -42,6 +42,24 @@ def test_a_one_way_cut_holds_bytes_until_it_heals(line):
     assert heard(far, 10) == b"out"
 
 
+def test_datagrams_are_cut_blocked_repeated_and_rebound():
+    network = Network(0)
+    with socket.socket(type=socket.SOCK_DGRAM) as near, socket.socket(type=socket.SOCK_DGRAM) as far:
+        far.bind((LOOPBACK, 0))
+        near.connect((LOOPBACK, network.route(("a", "b"), far.getsockname()[1])))
+        for condition in Condition(cut=True), Condition(barred=True), Condition(datagram_loss=1.0):
+            network.impair([("a", "b")], condition)
+            near.send(b"lost")
+            assert heard(far, 0.3) is None
+        network.impair([("a", "b")], Condition(repeat=1.0, rebind=1.0))
+        near.send(b"out")
+        far.settimeout(10)
+        for data, sender in [far.recvfrom(100) for _ in range(2)]:
+            far.sendto(data + b" and back", sender)
+        assert heard(near, 10) == b"out and back"
+    network.close()
+
+
 def test_a_reset_loses_what_was_held(line):
     network, near, far = line
     network.impair([("a", "b")])

@@ -7,16 +7,20 @@ from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.node.ingest.oscore_server import OscoreServer
 from vicinal.site.auth.bearer import sender_id
 from vicinal.site.auth.oscore import master_secret
+from vicinal.site.gateway_file import Secret
 
 PROOF = hashlib.sha256(b"a token").hexdigest()
 KID, SECRET = sender_id(PROOF), master_secret(b"a node's key", PROOF)
 
 
 class OneToken:
-    holder = "g"
+    holder, in_force = "g", ("1",)
 
     def secrets(self, kid):
-        return (PROOF, [SECRET]) if kid == KID and self.holder else ("", [])
+        return (PROOF, [Secret(SECRET, "1")]) if kid == KID and self.holder else ("", [])
+
+    def serials(self):
+        return list(self.in_force)
 
     def gateway_with(self, proof):
         return self.holder if proof == PROOF else None
@@ -41,8 +45,8 @@ class Pair:
     def hear(self, data, source="here"):
         return self.node.hear(data, source, self.now_s)
 
-    def post(self, body, receipt=b"receipt"):
-        self.last = self.gateway.request(body)
+    def post(self, body, receipt=b"receipt", block=b""):
+        self.last = self.gateway.request(body, block)
         if request := self.hear(self.last):
             self.node.answer(request, CHANGED, receipt, self.now_s)
         return self.gateway.hear(self.sent[-1][0])

@@ -1,8 +1,15 @@
 """To whom a node gives a secret, and how long either end honours it."""
 
+import asyncio
+
 import pytest
+from msgspec.structs import replace
 
 from tests.site.cities import grid_city
+from vicinal.core.report import Receipt
+from vicinal.gateway.uplink import secrets
+from vicinal.gateway.uplink.datagrams import Datagrams
+from vicinal.gateway.uplink.trust import Trust
 from vicinal.node.ingest import keyring as keyring_module
 from vicinal.node.ingest.keyring import NodeKeyring
 from vicinal.site import paths
@@ -48,7 +55,7 @@ def test_tokens_whose_sender_ids_collide_get_none(site, monkeypatch):
 
 def test_a_revoked_token_has_no_secret(site):
     keyring, kid = keyring_of(site), sender_id(token_proof(token := token_of(site)))
-    assert keyring.secrets(kid)[1] == [keyring.secret_for("g1", token)]
+    assert [each.value for each in keyring.secrets(kid)[1]] == [keyring.secret_for("g1", token)]
     credentials.revoke(site, Role.GATEWAY, "g1")
     assert keyring.secrets(kid) == ("", []) and not keyring.secret_for("g1", token)
 
@@ -58,4 +65,27 @@ def test_after_a_rotation_the_new_keys_secret_is_given_and_the_old_one_still_tak
     old = keyring.secret_for("g1", token)
     credentials.rotate(site, Role.NODE, "n1", 3600)
     assert (new := keyring.secret_for("g1", token)) != old
-    assert keyring.secrets(sender_id(token_proof(token)))[1] == [new, old]
+    both = keyring.secrets(sender_id(token_proof(token)))[1]
+    assert [each.value for each in both] == [new, old] and keyring.serials() == [each.serial for each in both]
+    credentials.revoke(site, Role.NODE, "n1", only_old=True)
+    assert keyring.serials() == [both[0].serial]
+
+
+def test_a_gateway_keeps_secrets_privately_until_its_token_changes_or_their_node_is_revoked(site, tmp_path):
+    def kept(file):
+        datagrams = Datagrams(file, Trust(file), tmp_path)
+        return [datagrams.is_open(replica) and not datagrams.wants_secret(replica) for replica in range(3)]
+
+    async def learn():
+        datagrams = Datagrams(file, Trust(file), tmp_path)
+        for replica, serial in enumerate("abc"):
+            datagrams.hear_https(replica, Receipt(0.0, [], secret=b"s"), serial, asked=True)
+
+    file = GatewayFile.load(site.path, "g1")
+    asyncio.run(learn())
+    assert (tmp_path / secrets.NAME).stat().st_mode & 0o077 == 0
+    assert kept(file) == [True] * 3
+    assert kept(replace(file, token="another")) == [False] * 3
+    assert kept(replace(file, revoked=("b",))) == kept(file) == [True, False, True]
+    (tmp_path / secrets.NAME).write_bytes((tmp_path / secrets.NAME).read_bytes()[:-1])
+    assert kept(file) == [False] * 3

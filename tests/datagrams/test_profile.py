@@ -1,6 +1,7 @@
 """The rules on nonces, replays, delay, revocation and amplification, with no sockets."""
 
 import random
+import zlib
 
 import pytest
 
@@ -11,7 +12,7 @@ from vicinal.gateway.uplink import oscore_client
 from vicinal.gateway.uplink.oscore_client import Answer
 from vicinal.node.ingest.oscore_server import CHALLENGE_S
 from vicinal.node.ingest.submission import DELAY_S_MAX, Arrival
-from vicinal.site.auth import oscore
+from vicinal.site.auth import ccm, oscore
 
 REFUSAL = Answer(UNAUTHORIZED, b"", protected=False)
 
@@ -67,6 +68,16 @@ def test_a_token_that_ends_is_refused_in_its_old_context_and_in_a_new_one():
     assert [pair.post(b"report") for _ in range(2)] == [REFUSAL] * 2
 
 
+def test_an_old_key_is_served_with_a_request_to_renew_until_it_is_revoked():
+    pair = Pair()
+    pair.keyring.in_force = "2", "1"
+    pair.node.follow_keys()
+    assert pair.post(b"report") == Answer(CHANGED, b"receipt", renew=True)
+    pair.keyring.in_force = ("2",)
+    pair.node.follow_keys()
+    assert [pair.post(b"report") for _ in range(2)] == [REFUSAL] * 2
+
+
 def test_a_forged_refusal_changes_nothing():
     pair = Pair()
     request = pair.gateway.request(b"report")
@@ -77,11 +88,40 @@ def test_a_forged_refusal_changes_nothing():
 @pytest.mark.parametrize("body_bytes", [0, 71, 243, 587, coap.BODY_BYTES_MAX])
 def test_no_answer_is_over_three_times_its_request_or_too_long_for_the_path(body_bytes):
     pair = Pair()
-    for receipt_bytes in range(1100):
-        answer = pair.post(bytes(body_bytes), bytes(receipt_bytes))
-        assert max(len(pair.sent[-1][0]), len(pair.last)) <= min(3 * len(pair.last), coap.BYTES_MAX)
-        assert answer in (Answer(CHANGED, bytes(receipt_bytes)), Answer(USE_HTTPS, b""))
-        assert answer.code == CHANGED or receipt_bytes > min(3 * body_bytes + 100, coap.BODY_BYTES_MAX)
+    pair.keyring.in_force = "2", "1"
+    pair.node.follow_keys()
+    for receipt_bytes in *range(1100), 2048, coap.BLOCKS_BYTES_MAX, coap.BLOCKS_BYTES_MAX + 1:
+        receipt, got, block = random.randbytes(receipt_bytes), b"", None
+        while block != b"":
+            code, body, _, block, _ = pair.post(bytes(body_bytes), receipt, block or b"")
+            assert max(len(pair.sent[-1][0]), len(pair.last)) <= min(3 * len(pair.last), coap.BYTES_MAX)
+            got += body
+        assert (code, got) in ((CHANGED, receipt), (USE_HTTPS, b""))
+        assert code == CHANGED or receipt_bytes > (coap.BLOCKS_BYTES_MAX if body_bytes else 100)
+
+
+def test_a_compressed_body_comes_back_whole_or_not_at_all():
+    small = coap.compressed(body := b"receipt" * 300)
+    assert len(small) < 100 and (coap.expanded(small), coap.expanded(body)) == (body, body)
+    bomb = small[:1] + zlib.compress(bytes(2 * coap.PLAIN_BYTES_MAX))
+    assert [coap.expanded(each) for each in (small[:-1], small[:1] + b"noise", bomb)] == [b""] * 3
+
+
+def test_a_later_block_is_of_the_last_answer_or_is_refused():
+    pair = Pair()
+    block = pair.post(bytes(300), b"a" * 2000).next_block
+    assert pair.post(b"", block=block).code == USE_HTTPS  # Its request is too short to pay for it.
+    block = pair.post(bytes(300), b"a" * 2000).next_block
+    pair.post(bytes(300), b"short")
+    assert pair.post(bytes(300), block=block).code == USE_HTTPS
+
+
+def test_a_copy_that_came_before_the_answer_left_gets_none():
+    pair = Pair()
+    pair.node.answer(pair.hear(request := pair.gateway.request(b"report")), CHANGED, b"receipt", 1.0)
+    sent = len(pair.sent)
+    pair.hear(request)
+    assert len(pair.sent) == sent
 
 
 def spoiled(data, draw):
@@ -121,11 +161,11 @@ def test_a_holder_of_the_secret_cannot_break_the_node_with_what_it_seals(monkeyp
 @pytest.mark.parametrize("seed", range(4))
 def test_no_nonce_is_used_twice_and_no_request_is_taken_twice(seed, monkeypatch):
     """Both ends lose their memory at random, and the network loses, repeats and reorders."""
-    draw, used, real = random.Random(seed), set(), oscore.AESCCM
+    draw, used, real = random.Random(seed), set(), ccm.library()
 
     class Watched:
         def __init__(self, key, tag_bytes):
-            self.key, self.cipher = key, real(key, tag_bytes)
+            self.key, self.cipher = key, real.cipher(key, tag_bytes)
             self.decrypt = self.cipher.decrypt
 
         def encrypt(self, nonce, *rest):
@@ -136,7 +176,7 @@ def test_no_nonce_is_used_twice_and_no_request_is_taken_twice(seed, monkeypatch)
     def some(items):
         return items[-1] if draw.random() < 0.7 else draw.choice(items[-draw.choice([4, 40, 10_000]) :])
 
-    monkeypatch.setattr(oscore, "AESCCM", Watched)
+    monkeypatch.setattr(ccm, "library", lambda: real._replace(cipher=Watched))
     monkeypatch.setattr(oscore_client, "REQUESTS_MAX", 12)
     pair, requests, taken, bodies, echo_s, receipts, fresh = Pair(), [], [], set(), 0.0, 0, 0
     for _ in range(20_000):

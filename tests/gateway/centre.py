@@ -24,10 +24,11 @@ class Replica:
     def __init__(self, site, file, link):
         self.tls, self._file, self._link = link_server_context(site, link.name), file, link
         self.plan, self.proof, self.level = 0, None, 0
+        self.secret_for = lambda gateway, token: b""
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
-        self.crowded_s, self.unwritten = 0.0, False
+        self.crowded_s, self.unwritten, self.detail = 0.0, False, "as told"
         self.held_s = self.patience_s = 0.0
         """What its receipts claim."""
         self.batches = []
@@ -48,8 +49,11 @@ class Replica:
         if request.headers["Authorization"] != f"Bearer {self._file.token}":
             return web.Response(status=401, text="unknown token")
         batch = msgspec.msgpack.decode(await request.read(), type=Batch)
-        self.batches.append((true_time(), batch))
         self.connections.add(request.protocol)
+        return web.Response(body=await self.answer(batch))
+
+    async def answer(self, batch):
+        self.batches.append((true_time(), batch))
         await self.awake.wait()
         await asyncio.sleep(self.delay())
         old = any(decode_report(body).window < true_time() - 100 for body in batch.reports)
@@ -58,7 +62,10 @@ class Replica:
             self.stored += [(true_time(), decode_report(body)) for body in batch.reports]
         outcomes = [outcome] * len(batch.reports)
         receipt = Receipt(
-            true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY) or self.crowded_s
+            true_time() + self.skew_s,
+            outcomes,
+            self.detail,
+            float(outcome is Outcome.RETRY) or self.crowded_s,
         )
         unwritten = self.unwritten and outcome is Outcome.RETRY
         receipt = msgspec.structs.replace(
@@ -69,8 +76,9 @@ class Replica:
             plan=self.plan,
             proof=self.proof,
             level=self.level,
+            secret=self.secret_for(batch.gateway, batch.token) if batch.token else b"",
         )
-        return web.Response(body=msgspec.msgpack.encode(receipt))
+        return msgspec.msgpack.encode(receipt)
 
 
 class Centre:

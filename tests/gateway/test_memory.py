@@ -1,12 +1,14 @@
 """The resident memory of a gateway's own process."""
 
 import asyncio
+import contextlib
 import sys
 
 import numpy as np
 import psutil
 import pytest
 
+from tests.datagrams.test_uplink import Ports
 from tests.gateway.centre import Centre, until
 from vicinal.core.timing import Timing
 
@@ -16,11 +18,13 @@ def test_a_gateway_of_50_sensors_needs_55_mb(tmp_path):
     """It takes 50 to 53 MB, as the page cache has it."""
 
     async def story():
-        async with centre.running():
+        async with centre.running(), contextlib.AsyncExitStack() as stack:
+            ports = Ports(centre, stack)
             command = sys.executable, "-m", "vicinal", "gateway", centre.site.path, "--id", "g"
             child = await asyncio.create_subprocess_exec(*command)
             try:
                 await until(lambda: len(centre.windows()) >= 6, 120)
+                await ports.next_report(by_datagram=True)
                 return psutil.Process(child.pid).memory_info().rss
             finally:
                 child.kill()

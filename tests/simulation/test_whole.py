@@ -38,6 +38,17 @@ def test_nodes_that_are_back_just_before_a_close_keep_every_promise():
     passed(Schedule(1, Shape(windows=10), ("back-at-a-close",) * 2))
 
 
+@pytest.mark.parametrize("large", [False, True])
+def test_no_live_sensor_goes_unheard_while_datagrams_are_blocked_spoiled_and_replayed(large):
+    faults = ("block-datagrams", "rough-datagrams", "replay-datagrams", "block-some-datagrams")
+    assert passed(Schedule(5, Shape(windows=16, large=large), faults)).evidence["datagrams"] > 100
+
+
+@pytest.mark.parametrize("name", ["hedges-go-as-datagrams-too", "nodes-do-not-wait-for-hedges"])
+def test_blocked_datagrams_would_cost_a_window_without_either_half_of_the_fallback(name):
+    assert MUTANTS[name].violation(5)
+
+
 def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
     passed(Schedule(3, Shape(spares=1, archive=True, windows=14), ("replace", "store-down")))
 

@@ -17,6 +17,7 @@ spec:
   ports:
     - {name: readers, port: {{ $node.port }}}
     - {name: link, port: {{ $node.link_port }}}
+    - {name: link-udp, port: {{ $node.link_port }}, protocol: UDP}
 {{- end }}
 ---
 apiVersion: v1

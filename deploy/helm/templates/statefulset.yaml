@@ -37,6 +37,7 @@ spec:
           ports:
             - {name: readers, containerPort: {{ $node.port }}}
             - {name: link, containerPort: {{ $node.link_port }}}
+            - {name: link-udp, containerPort: {{ $node.link_port }}, protocol: UDP}
           # Not /safe-to-stop, which fails on every peer of a node that is down.
           readinessProbe:
             httpGet:

@@ -65,6 +65,8 @@ def display(survey: Survey) -> Iterator[RenderableType]:
 
 
 def _notices(survey: Survey) -> Iterator[RenderableType]:
+    if fallen_back := sum(node.status.fallen_back for node in survey.nodes if node.status):
+        yield Text(f"Gateways that have fallen back from UDP to HTTPS: {fallen_back:,}", "bold")
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
         yield from _section("Notices from gateways", notices)
     if notices := [f"{each.hub}: {notice}" for each in survey.hubs for notice in each.news.notices]:

@@ -266,6 +266,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """In a datagram: how long it has had the Echo that goes with this batch."""
     fell_back: bool = False
     """Whether it has found that its datagrams do not reach this node."""
+    padding: bytes = b""
+    """In a datagram, since its answer may be only three times as long."""
 
 
 class Outcome(StrEnum):

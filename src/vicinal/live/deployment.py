@@ -37,6 +37,9 @@ def in_groups(names: Sequence[str], size: int) -> list[Sequence[str]]:
 class Deployment:
     """Nothing is restarted unasked, and every process ends with this one."""
 
+    https = False
+    """See `Story.https`."""
+
     def __init__(self, site: Site, data: Path | None = None) -> None:
         """`data` holds the nodes' stores, the gateways' spools and the logs. By default it is in the site."""
         self.site = site
@@ -130,12 +133,14 @@ class Deployment:
         for group in groups:
             folders = {gateway: str(self.gateway_data(gateway)) for gateway in group}
             if len(group) == 1:
-                arguments = (site, group[0], folders[group[0]])
+                arguments = (site, group[0], folders[group[0]], self.https)
                 job = Job(
                     f"gateway {group[0]}", f"{_HOST}:run_one", arguments, log, cores, f"{_HOST}:preload"
                 )
             else:
-                job = Job(f"gateways from {group[0]}", f"{_HOST}:run_many", (site, folders), log, cores)
+                job = Job(
+                    f"gateways from {group[0]}", f"{_HOST}:run_many", (site, folders, self.https), log, cores
+                )
             self._hosts.update(dict.fromkeys(group, job.name))
             jobs.append(job)
         self._start(jobs)

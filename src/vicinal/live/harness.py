@@ -71,6 +71,7 @@ def prepare(
     stall: bool = False,
     reconnect: bool = False,
     flap: float = 0.0,
+    https: bool = False,
     sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     light: bool = False,
     level: int = levels.NEWEST,
@@ -86,7 +87,7 @@ def prepare(
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
     story = msgspec.structs.replace(
-        story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed, flap=flap
+        story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed, flap=flap, https=https
     )
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
@@ -123,7 +124,7 @@ class LiveCity(Deployment):
             warm_s += self._forks_s
             start_s = time.time() + warm_s + BOOT_S + story.lead_in * story.timing.window_s
         super().__init__(site, data)
-        self.story = story.starting(start_s)
+        self.story, self.https = story.starting(start_s), story.https
         self.agenda = Agenda()
         """What `play` will do. It already holds the story's outage."""
         self.records = self.data / "records"

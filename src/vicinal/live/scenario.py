@@ -69,6 +69,8 @@ class Story(msgspec.Struct, frozen=True):
     """Whether every light gateway loses its connections just before a close, a third of the way through."""
     mixed: bool = False
     """Whether the city has a `fleet.mixed`."""
+    https: bool = False
+    """Whether gateways send no datagrams to the nodes, as old ones do not."""
     flap: float = 0.0
     """The share of light gateways, drawn anew for each window, that report it one window late."""
 

@@ -43,6 +43,10 @@ class Intake:
     def pause(self, for_s: float) -> None:
         """Leaves the CPU to publishing for this long."""
 
+    def hedge_s(self) -> float:
+        """After how long gateways whose datagrams are blocked turn to HTTPS. Zero if none sends any."""
+        return 0.0
+
     def crowded(self) -> bool:
         """Whether gateways have lately had to queue for their handshakes."""
         return False

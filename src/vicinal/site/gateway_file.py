@@ -34,6 +34,20 @@ class Link(msgspec.Struct, frozen=True):
         return f"https://{authority(self.host, self.port)}"
 
 
+class Secret(msgspec.Struct, frozen=True):
+    """The OSCORE Master Secret of a gateway's datagrams to one node."""
+
+    value: bytes
+    serial: str
+    """Of the node's certificate, with which it is revoked."""
+
+
+class Secrets(msgspec.Struct, frozen=True):
+    sender: bytes
+    """The Sender ID of the token that they are for."""
+    by_node: dict[str, Secret]
+
+
 def links_to(names: Sequence[str], settings: Settings) -> tuple[Link, ...]:
     nodes = {node.name: node for node in settings.nodes}
     return tuple(Link(name, nodes[name].host, nodes[name].link_port) for name in names)
@@ -87,6 +101,8 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """Stands for `Receipt.patience_s` until the first receipt, so that a large site can start all at once."""
     level: int = 0
     """The site's when it got this gateway, which stands for `Receipt.level` likewise."""
+    secrets: Secrets | None = None
+    """Only in a large site, so that its first start needs no handshakes. Nodes give newer ones."""
     former: tuple[Term, ...] = ()
     """Terms that the gateway has gone by, and that a `schedule` has displaced. Never in the file itself."""
 

@@ -14,7 +14,7 @@ from verification.simulation.whole.shape import Shape
 from vicinal.core.process import core_count
 
 ROUNDS = 50
-SHOWN = ("acknowledged reports", "reads", "alerts", "power cuts", "files that lost writes")
+SHOWN = ("acknowledged reports", "datagrams", "reads", "alerts", "power cuts", "files that lost writes")
 
 
 def play(options, seed):

@@ -14,7 +14,9 @@ from verification.simulation.whole.shape import Shape
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import InputError
 from vicinal.gateway.spool import spool
+from vicinal.gateway.uplink.transport_choice import TransportChoice, Via
 from vicinal.node.alerting.stoppages import StoppageWatch
+from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.replication.recovery import voting_floor
 from vicinal.storage.database import Database
 from vicinal.storage.maintenance import restore
@@ -51,6 +53,18 @@ def reads_use_the_first_list():
     """They gave another sensor's exact value. See `journal/history-check.md`."""
     index = Catalog.index
     yield patch.object(Catalog, "index", lambda catalog, cell, _: index(catalog, cell, None))
+
+
+@mutant(Promise.HEARD, ["block-datagrams"], windows=8)
+def hedges_go_as_datagrams_too():
+    """HTTPS is then only the last resort. See `journal/datagrams.md`."""
+    yield patch.object(TransportChoice, "for_hedge", lambda *_: Via.BEST)
+
+
+@mutant(Promise.HEARD, ["block-datagrams"], windows=8, large=True)
+def nodes_do_not_wait_for_hedges():
+    """See `journal/datagrams.md`."""
+    yield patch.object(DatagramServer, "hedge_s", lambda *_: 0.0)
 
 
 @mutant(Promise.TRUE, ["clocks-jump"], windows=10)

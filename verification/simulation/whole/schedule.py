@@ -11,7 +11,7 @@ import msgspec
 from verification.simulation.whole import faults, outcome
 from verification.simulation.whole.cluster import SimulatedCluster
 from verification.simulation.whole.store import FolderStore
-from verification.simulation.whole.workload import GATEWAYS, READS_PER_S, lighten
+from verification.simulation.whole.workload import GATEWAYS, READS_PER_S, act_as_large, lighten
 from vicinal.core import levels
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.node.messages.worker import WARM_WINDOWS
@@ -31,6 +31,8 @@ def run(schedule, folder, kernel, network, old_package):
     chance, site = Random(f"schedule {seed}"), folder / "site"
     print(f"Seed {seed}: {shape}.")
     lighten()
+    if shape.large:
+        act_as_large()
     store = _prepare(seed, shape, chance, site, old_package)
     began_s = time.time()
     with SimulatedCluster(site, kernel, network, old_package) as cluster:
@@ -48,7 +50,9 @@ def run(schedule, folder, kernel, network, old_package):
         verdict.doubts,
         _digest(kernel, cluster.records),
         {kind: each.faults for kind, each in verdict.kinds.items() if each.faults},
-        verdict.evidence | {"power cuts": cluster.power_cuts, "files that lost writes": cluster.files_lost},
+        verdict.evidence
+        | {"power cuts": cluster.power_cuts, "files that lost writes": cluster.files_lost}
+        | {"datagrams": network.link_datagrams},
         simulated_s,
         sum(resource.getrusage(resource.RUSAGE_SELF)[:2]),
     )

@@ -23,6 +23,8 @@ class Shape:
     windows: int = 24
     mixed: bool = False
     """Whether some sensors are slow, send means or are only evidence, which needs the newest level."""
+    large: bool = False
+    """Whether nodes and gateways are as patient, and as sparing of handshakes, as with 50,000 gateways."""
 
     @classmethod
     def of(cls, seed):

@@ -2,7 +2,11 @@
 
 from functools import cache, partial
 
+from vicinal.core.report import PATIENCE_S_A_GATEWAY
+from vicinal.gateway.uplink import transport_choice
 from vicinal.live import warm
+from vicinal.node.ingest import receipts
+from vicinal.site.provisioning import create
 from vicinal.testing.chaos import city, client, partners
 from vicinal.testing.readers import http
 
@@ -17,6 +21,12 @@ def lighten():
     # These measure the machine, and here computing takes no time.
     warm.time_needed_s = lambda *_: WARMING_S
     client._Recorder._feel_stalls = client._feel_disk = _no_stall
+
+
+def act_as_large():
+    """Only the spare connections are opened sooner, so that a run has them."""
+    create.PATIENCE_S_A_GATEWAY = receipts.PATIENCE_S_A_GATEWAY = 50_000 * PATIENCE_S_A_GATEWAY / GATEWAYS
+    transport_choice.STANDBY_PATIENCES = transport_choice.SECRET_PATIENCES = 1
 
 
 def _within_history(schedule, story, sensors_city, sensors):

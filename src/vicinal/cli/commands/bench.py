@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.fault import Fault, Transport
 
 
 def command(
@@ -41,6 +41,9 @@ def command(
             help="The share of gateways, drawn anew, that report a window late. Implies --light.",
         ),
     ] = 0,
+    transport: Annotated[
+        Transport, typer.Option(help="With https, gateways send no datagrams to nodes, as old ones do not.")
+    ] = Transport.AUTO,
     history: Annotated[
         int, typer.Option(min=0, help="Windows that nodes learn from before they start.")
     ] = 60,
@@ -72,6 +75,7 @@ def command(
         light=light,
         loss=loss,
         flap=flap,
+        transport=transport,
         sensors_per_gateway=sensors_per_gateway,
     )
     with tempfile.TemporaryDirectory(prefix="vicinal-bench-") as scratch:

@@ -20,7 +20,9 @@ import msgspec
 
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import CONTENT_TYPE, Batch, Receipt, decode_report
+from vicinal.gateway.uplink.datagrams import Datagrams
 from vicinal.gateway.uplink.dial_pace import DialPace
+from vicinal.gateway.uplink.receipts import REVOKED, read_receipt, trouble
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import CURVES, serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
@@ -45,13 +47,6 @@ HANDSHAKE_PATIENCE = 4.0
 QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
 ANSWER_BYTES_MAX = 4 << 20
-
-_REVOKED = "its certificate has been revoked"
-_decode = msgspec.msgpack.Decoder(Receipt).decode
-
-
-class TurnedAway(Unavailable):
-    """The replica answered, but with no receipt."""
 
 
 @lru_cache(maxsize=4)
@@ -145,6 +140,7 @@ class Link:
     def __init__(self, file: GatewayFile, data_dir: Path | None = None) -> None:
         self._trust = Trust(file, data_dir)
         self.replicas = len(file.links)
+        self.datagrams = Datagrams(file, self._trust, data_dir)
         self._file = file
         tls_context(file.ca_pem)  # Raises if the certificate is damaged.
         self._curves = [0 for _ in file.links]
@@ -188,7 +184,12 @@ class Link:
     async def post(self, replica: int, batch: Batch) -> Receipt:
         """Sends a batch to one replica. Raises `Unavailable` unless that answers with a receipt for it."""
         link, connection = self._file.links[replica], self._idle[replica].pop()
-        batch = msgspec.structs.replace(batch, revoked=self._trust.digest)
+        batch = msgspec.structs.replace(
+            batch,
+            revoked=self._trust.digest,
+            token=self._file.token if self.datagrams.wants_secret(replica) else "",
+            fell_back=self.datagrams.is_blocked(replica),
+        )
         body = msgspec.msgpack.encode(batch)
         head = (
             f"POST /v1/reports HTTP/1.1\r\nHost: {authority(link.host, link.port)}\r\n"
@@ -203,17 +204,12 @@ class Link:
         finally:
             del self._requests[connection]
             self._keep(replica, connection)
-        try:
-            receipt = _decode(answer)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            text = answer[:200].decode(errors="replace")
-            raise TurnedAway(*self._unavailable(replica, f"status {status}, {text!r}").args) from None
-        if len(receipt.outcomes) != len(batch.reports):
-            raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
+        receipt = read_receipt(link, batch, status, answer)
         self._trust.hear(receipt)
+        self.datagrams.hear_https(replica, receipt, connection.serial, asked=bool(batch.token))
         if connection.serial in self._trust.revoked:
             connection.abort()
-            raise self._unavailable(replica, _REVOKED)
+            raise self._unavailable(replica, REVOKED)
         return receipt
 
     async def _exchange(self, connection: _Connection, request: bytes, batch: Batch) -> tuple[int, bytes]:
@@ -241,7 +237,9 @@ class Link:
 
     @property
     def sparing(self) -> bool:
-        return time.monotonic() < self._sparing_until_s and self._is_connected()
+        return time.monotonic() < self._sparing_until_s and (
+            self.datagrams.any_open() or self._is_connected()
+        )
 
     def spare(self, for_s: float) -> None:
         """Leaves the nodes' handshakes to gateways that have no connection, as long as this one has any.
@@ -253,6 +251,10 @@ class Link:
         for replica, dial in self._dialling.items():
             if self._closed or replica not in self._shaking:
                 dial.cancel()
+
+    def is_open(self, replica: int) -> bool:
+        """Whether it has a connection to the replica that no request is using."""
+        return self._has_idle(replica)
 
     def may_probe(self, replica: int, patience_s: float) -> bool:
         """Whether it has a connection to the replica, or it is time to open one."""
@@ -274,10 +276,12 @@ class Link:
         """Requests that are under way may finish."""
         self._closed = True
         self.spare(0.0)
+        self.datagrams.close()
         self.hang_up()
 
     def hang_up(self) -> None:
         """Closes the connections that no request is using."""
+        self.datagrams.hang_up()
         for idle in self._idle:
             while idle:
                 idle.pop().abort()
@@ -320,12 +324,12 @@ class Link:
             connection.abort()
 
     async def _paced_dial(self, replica: int, patience_s: float) -> str:
-        if trouble := await self._dial(replica):
+        if failure := await self._dial(replica):
             took_s = (now_s := time.monotonic()) - self._dialled_s[replica]
             self._pace.failed(replica, now_s, took_s, patience_s, cut_off=not self._is_connected())
         else:
             self._pace.connected(replica)
-        return trouble
+        return failure
 
     async def _dial(self, replica: int) -> str:
         """Returns what went wrong, or nothing."""
@@ -353,12 +357,9 @@ class Link:
         connection.serial = serial_of(secure.get_extra_info("peercert"))
         if connection.serial in self._trust.revoked:
             connection.abort()
-            return _REVOKED
+            return REVOKED
         self._keep(replica, connection)
         return ""
 
     def _unavailable(self, replica: int, reason: str) -> Unavailable:
-        link = self._file.links[replica]
-        return Unavailable(
-            f"{link.name} at {authority(link.host, link.port)}: {reason or 'no answer in time'}"
-        )
+        return Unavailable(trouble(self._file.links[replica], reason))

@@ -17,6 +17,10 @@ class Answer(NamedTuple):
     body: bytes
     protected: bool = True
     """If not, anyone on the path may have sent it."""
+    next_block: bytes = b""
+    """If the body goes on, the Block2 option that asks for more."""
+    renew: bool = False
+    """Whether the node has a newer secret."""
 
 
 class OscoreClient:
@@ -33,16 +37,17 @@ class OscoreClient:
         self._named = cbor_bytes(self._id_context)
         """The ID Context as requests name it. Appendix B.2 wraps it until the node has answered."""
 
-    def request(self, body: bytes) -> bytes:
+    def request(self, body: bytes, block: bytes = b"") -> bytes:
         """Gives up any earlier request. To resend this one, send the same bytes."""
         if self._number >= REQUESTS_MAX:
             self._begin(b"")
-        piv = self._number.to_bytes(max(1, -(-self._number.bit_length() // 8)))
+        piv = coap.uint(self._number)
         self._number, self._message_id = self._number + 1, (self._message_id + 1) % (1 << 16)
         tag = self._message_id.to_bytes(2) + os.urandom(_TOKEN_BYTES)
         self._waiting = tag, piv
         option = b"%c%b%c%b%b" % (0x18 + len(piv), piv, len(self._named), self._named, self._kid)
-        sealed = self._context.seal_request(piv, b"%c%b%b" % (coap.POST, self._echo, coap.with_marker(body)))
+        plain = b"%c%b%b" % (coap.POST, coap.inner_options(block, self._echo), coap.with_marker(body))
+        sealed = self._context.seal_request(piv, plain)
         head = bytes([coap.CONFIRMABLE + _TOKEN_BYTES, coap.POST])
         return head + tag + coap.oscore_option(option) + coap.with_marker(sealed)
 
@@ -64,10 +69,12 @@ class OscoreClient:
             return None
         self._waiting, self._named = None, self._id_context
         if len(echo := inner.get(coap.ECHO, b"")) == coap.ECHO_BYTES:
-            self._echo = coap.ECHO_HEAD + echo
+            self._echo = echo
         if r2:
             self._begin(r2)
-        return Answer(plain[0], body)
+        block = int.from_bytes(inner.get(coap.BLOCK2, b"")[:3])
+        next_block = coap.uint(block + coap.MORE_BLOCKS) if block & coap.MORE_BLOCKS and body else b""
+        return Answer(plain[0], body, True, next_block, coap.RENEW in inner)
 
     def _open(self, piv: bytes, option: bytes | None, r2: bytes, sealed: bytes) -> bytes | None:
         if option == b"":

@@ -2,12 +2,16 @@
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 
+from vicinal.core.hedging import HEDGE_S_MAX, HEDGE_S_MIN, datagram_hedge_s
 from vicinal.core.timing import Timing
 
-HEDGE_S_MIN = 0.25
 HEDGE_S_QUICK_LINK_MAX = 0.4
+RESEND_S_MIN, ACK_TIMEOUT_S, ACK_RANDOM_FACTOR = 0.1, 2.0, 1.5
+"""The last two are RFC 7252's, for a path of which nothing is known."""
+WAITS = 12
 RETRY_S_MIN, RETRY_S_MAX = 0.1, 3.0
 CROWDED_S_MAX = 7.0
 HEARTBEAT_S = 25.0
@@ -54,6 +58,7 @@ class Router:
         self._stored = _Delay()
         self._lately_s: deque[float] = deque(maxlen=3)
         """The last acknowledgements' round trips. The smoothed one outlasts a bad spell by a minute."""
+        self._waits_s: deque[float] = deque(maxlen=WAITS)
         self._link_s = math.inf
         self._probed: set[int] = set()
         """The replicas that have been due a probe since any last came back."""
@@ -62,6 +67,9 @@ class Router:
 
     def order(self) -> list[int]:
         return sorted(range(len(self._replicas)), key=lambda i: self._replicas[i].down)
+
+    def is_down(self, replica: int) -> bool:
+        return self._replicas[replica].down
 
     def order_for_backlog(self) -> list[int]:
         """A backlog is not hedged, so it keeps clear of the replicas that would hold it up."""
@@ -82,11 +90,34 @@ class Router:
         """
         link_s = self._link_s if self._link_s < math.inf else 0.0
         usual_s = min(self._stored.mean_s, min(self._lately_s, default=0.0))
-        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
+        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), HEDGE_S_MAX)
         own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
         return max(
-            own_s, min(self.patience_s, RETRY_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
+            own_s, min(self.patience_s, HEDGE_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
         )
+
+    def datagram_hedge_s(self) -> float:
+        return min(self.hedge_s(), datagram_hedge_s(self.patience_s, self._usual_s()))
+
+    def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
+        """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).
+
+        On a `known` path, the first copy leaves when the node's queue should just have emptied. So few copies
+        are needless, and a lost report is hardly later than the last of the others.
+        """
+        first_s = gap_s = ACK_TIMEOUT_S * (1 + (ACK_RANDOM_FACTOR - 1) * chance)
+        if known and self._link_s < math.inf:
+            link_s = min(RESEND_S_MIN + 1.5 * self._link_s, first_s)
+            first_s = max(link_s, self.patience_s / 10, 2 * self._usual_s()) * (1 + chance / 8)
+            gap_s = max(first_s / 2, link_s) / 2
+        yield first_s
+        while True:
+            yield (gap_s := 2 * gap_s)
+
+    def _usual_s(self) -> float:
+        """The mean wait for a receipt. A gateway's first few say little, so it begins with a long one."""
+        waits_s = [self.patience_s / 4, *self._waits_s][-WAITS:]
+        return sum(waits_s) / len(waits_s)
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:
         state = self._replicas[replica]
@@ -97,6 +128,7 @@ class Router:
         if stored:
             self._stored.add(min(round_trip_s, RETRY_S_MAX))
             self._lately_s.append(round_trip_s)
+            self._waits_s.append(min(round_trip_s, RETRY_S_MAX))
         if round_trip_s < RETRY_S_MAX:
             if state.down:
                 self._probed.clear()

@@ -6,8 +6,10 @@ import time
 from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
+from typing import NamedTuple
 
 from vicinal.aio import Background, Signal, first_good
+from vicinal.core import coap
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
@@ -25,14 +27,18 @@ from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
-from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link, TurnedAway
+from vicinal.gateway.uplink.datagrams import Challenged, Silent, UseHttps
+from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link
+from vicinal.gateway.uplink.receipts import TurnedAway
 from vicinal.gateway.uplink.replica_selection import (
     QUIET_AFTER_S_MAX,
     RETRY_S_MAX,
+    STANDBY_S,
     Router,
     retry_s,
     until_quiet_s,
 )
+from vicinal.gateway.uplink.transport_choice import TransportChoice, Via
 
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
@@ -44,6 +50,15 @@ HOLD_POLL_S = 0.25
 ORDER_GAP_S, LISTING_S = 1.0, 60.0
 UNJUDGED_S_MAX = 60.0
 """After so long without an answer the clock may have drifted, which is found out before any report goes."""
+CHALLENGES_MAX = 2
+
+
+class _Sent(NamedTuple):
+    batch: Batch
+    entries: list[Entry]
+    clock: Clock
+    notices: dict[str, str]
+    started_s: float
 
 
 class Uplink:
@@ -66,7 +81,7 @@ class Uplink:
         """The large live reports that are on their way, each with its replica. A copy would slow them."""
         self._recent: set[tuple[int, int]] = set()
         """The reports that `_send_recent` has on their way."""
-        self._probing: set[int] = set()
+        self._probing: set[tuple[int, Via]] = set()
         self._wake = asyncio.Event()
         self._not_before_s = 0.0
         self._batch_size = BATCH_REPORTS_MAX
@@ -77,10 +92,14 @@ class Uplink:
         self._turning_away: set[int] = set()
         self._listing_until_s, self._telling = 0.0, False
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
+        self._choice = TransportChoice(link, self.router, self._random.random)
 
     def relink(self, link: Link) -> None:
+        if not self.link.datagrams.any_open():
+            link.datagrams.doubt()
         self.link.close()
         self.link, self.router = link, Router(link.replicas, self.router.patience_s)
+        self._choice = TransportChoice(link, self.router, self._random.random)
 
     def send(self, entry: Entry) -> None:
         """Takes a report that has just been spooled."""
@@ -96,21 +115,23 @@ class Uplink:
 
     def warm(self) -> None:
         """Opens the connections that the next close will need. An empty batch is the probe."""
-        link, router, due = self.link, self.router, self.link.unused()
+        link, due = self.link, [(each, Via.HTTPS) for each in self.link.unused()]
         if not link.sparing:
-            link.trim(router.order()[:2])
-            due.update(
-                each for each in router.to_probe(time.monotonic()) if link.may_probe(each, router.patience_s)
-            )
-        due -= self._probing
-        if due and not self._held():
-            self._probing |= due
-            for replica in due:
-                self._tasks.spawn(self._probe(replica))
+            link.trim(self.router.order()[:2])
+            due += self._choice.to_probe()
+        if (due := [each for each in dict.fromkeys(due) if each not in self._probing]) and not self._held():
+            self._probing.update(due)
+            for replica, via in due:
+                self._tasks.spawn(self._probe(replica, via))
 
-    async def _probe(self, replica: int) -> None:
-        await self._ask(replica, [], urgent=True)
-        self._probing.discard(replica)
+    async def _probe(self, replica: int, via: Via) -> None:
+        datagrams, router, began_s = self.link.datagrams, self.router, time.monotonic()
+        await self._ask(replica, [], urgent=True, via=via)
+        if via is Via.DATAGRAM and datagrams is self.link.datagrams:
+            answering = datagrams.https_s(replica) > began_s - STANDBY_S
+            datagrams.probed(replica, seems_up=answering and not router.is_down(replica))
+            datagrams.hang_up(but=router.order()[0])
+        self._probing.discard((replica, via))
 
     async def run(self) -> None:
         """Gets the clock verified, then drains the backlog, for ever."""
@@ -224,95 +245,87 @@ class Uplink:
         self.wake()
 
     async def _race(self, entries: list[Entry]) -> bool:
-        """A hedged request. The losers run on, because cancelling one would close its connection."""
-        router, unanswered = self.router, list[int]()
-        order, hedge_s = router.order(), router.hedge_s(crowded=self.link.sparing)
+        """A hedged request. The losers run on, because cancelling one would close its connection.
 
-        async def attempt(replica: int) -> int | None:
+        Silence may mean that datagrams are blocked, so a hedge takes HTTPS where that costs little. If no
+        datagram has had an answer by the end, the last attempt dials for it.
+        """
+        link, router, unanswered, began_s = self.link, self.router, list[int](), time.monotonic()
+        choice, datagrams, crowded, by_https = self._choice, link.datagrams, link.sparing, list[int]()
+        by_datagram = choice.takes_datagram((order := choice.order())[0])
+        hedge_s = router.datagram_hedge_s() if by_datagram and not crowded else router.hedge_s(crowded)
+
+        async def hedge(replica: int) -> int | None:
+            if (via := choice.for_hedge(replica, unanswered)) is Via.HTTPS:
+                by_https.append(replica)
+            return await attempt(replica, via)
+
+        async def last_resort() -> int | None:
+            replica = choice.last_resort(order, by_https, began_s)
+            return None if replica is None else await attempt(replica, Via.HTTPS)
+
+        async def attempt(replica: int, via: Via) -> int | None:
             large = {(replica, entry.key) for entry in entries if len(entry.report) >= LARGE_BYTES}
             if large & self._uploading:
                 return None
             unanswered.append(replica)
             self._uploading |= large
-            settled = await self._offer(replica, entries, urgent=True)
+            settled = await self._offer(replica, entries, urgent=True, via=via)
             self._uploading -= large
             unanswered.remove(replica)
             return replica if settled else None
 
-        attempts, patience_s = [partial(attempt, replica) for replica in order], min(4 * hedge_s, RETRY_S_MAX)
+        patience_s = min(4 * hedge_s, RETRY_S_MAX)
+        attempts = [partial(attempt, order[0], Via.BEST), *(partial(hedge, each) for each in order[1:])]
+        if by_datagram:
+            attempts.append(partial(last_resort))
         try:
             winner = await first_good(self._tasks, attempts, lambda won: won is not None, hedge_s, patience_s)
         except Unavailable:
             return False
         if winner is None:
             return False
+        choice.silences = 0
         for overtaken in set(unanswered).intersection(order[: order.index(winner)]):
             router.failed(overtaken, time.monotonic())
+        if by_datagram and datagrams.is_waiting(order[0]) and datagrams.https_s(winner) >= began_s:
+            datagrams.doubt(began_s)
         return True
 
-    async def _offer(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
+    async def _offer(
+        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
+    ) -> bool | None:
         """As `_ask`, but after a long silence the clock is judged first, if the replica will do that."""
         clock = self._core.clock
         if entries and self._is_returning():
-            if await self._ask(replica, [], urgent=False) is None and replica not in self._turning_away:
+            if await self._ask(replica, [], False, via) is None and replica not in self._turning_away:
                 return None
             if clock.doubted or self._core.clock is not clock:
                 return False
-        return await self._ask(replica, entries, urgent)
+        return await self._ask(replica, entries, urgent, via)
 
     def _is_returning(self) -> bool:
         return self._returning or self._core.clock.unjudged_s() > UNJUDGED_S_MAX
 
-    async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
+    async def _ask(
+        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
+    ) -> bool | None:
         """One request. Whether the replica agreed with our clock and settled every report, if it answered."""
         core, router, link = self._core, self.router, self.link
         if replica >= link.replicas:
             return False
         core.counters["requests"] += 1
-        asked_s = time.monotonic()
+        asked_s, relied_on = time.monotonic(), self._choice.takes_datagram(replica)
         self._turning_away.discard(replica)
         try:
-            await link.connect(replica, router.patience_s)
-            if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
+            if not (exchange := await self._exchange(link, replica, entries, urgent, via)):
                 return False
-            # Another request may have delivered a live report meanwhile.
-            entries = [entry for entry in entries if not urgent or entry.key in self._live]
-            entries = [entry for entry in entries if entry.key not in core.outbox.withdrawn]
-            clock, notices = core.clock, core.notices.current()
-            backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
-            reports = reports if self._nodes_format >= FORMAT else list(map(without_parts, reports))
-            texts = list(notices.values())
-            batch = Batch(
-                core.gateway,
-                time.time(),
-                reports,
-                backlog,
-                texts,
-                core.plan,
-                FORMAT,
-                core.withheld(),
-                core.outbox.named_schedule,
-                steady=core.clock_check.steady,
-                jumped_s=core.clock_check.jumped_s(),
-                dropped=core.dropped(),
-                guesses=core.notices.guesses,
-                periods=list(core.clock_check.periods().values())
-                if time.monotonic() < self._listing_until_s
-                else None,
-                acknowledged=core.spool.acknowledged,
-                newest=core.outbox.newest,
-                newest_made_s=core.outbox.newest_made_s,
-                proof=core.outbox.proof_to_show(core.file),
-            )
-            started_s = time.monotonic()
-            receipt = await link.post(replica, batch)
         except Unavailable as error:
-            router.failed(replica, time.monotonic())
-            router.ended(replica, time.monotonic() - asked_s, answered=False)
-            core.outbox.unreachable(str(error))
-            if isinstance(error, TurnedAway):
-                self._turning_away.add(replica)
+            # Silence on a path in doubt, or from a replica that has answered since, says nothing of it.
+            if not isinstance(error, Silent) or (relied_on and link.datagrams.https_s(replica) <= asked_s):
+                self._note_failure(router, replica, error, asked_s)
             return None
+        (batch, entries, clock, notices, started_s), receipt = exchange
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), min(receipt.patience_s, PATIENCE_S_MAX)
         core.notices.heard(notices)
@@ -345,6 +358,85 @@ class Uplink:
         elif urgent:
             router.failed(replica, now_s)
         return settled
+
+    def _note_failure(self, router: Router, replica: int, error: Unavailable, asked_s: float) -> None:
+        router.failed(replica, time.monotonic())
+        router.ended(replica, time.monotonic() - asked_s, answered=False)
+        self._core.outbox.unreachable(str(error))
+        if isinstance(error, TurnedAway):
+            self._turning_away.add(replica)
+
+    async def _exchange(
+        self, link: Link, replica: int, entries: list[Entry], urgent: bool, via: Via
+    ) -> tuple[_Sent, Receipt] | None:
+        """None if nothing may be sent. Each try has a batch of its own, so that its time is fresh."""
+        router, choice, datagrams, probing = self.router, self._choice, link.datagrams, via is Via.DATAGRAM
+        fits = sum(len(entry.report) for entry in entries) < coap.BODY_BYTES_MAX
+        gaps_s = partial(
+            router.resend_gaps_s, self._random.random(), bool(entries) or datagrams.is_open(replica)
+        )
+        patience_s = max(router.hedge_s(), 2 * router.patience_s)
+        for _ in range(1 + CHALLENGES_MAX if probing or (via is Via.BEST and fits) else 0):
+            if not (probing or choice.takes_datagram(replica)):
+                break
+            if not await datagrams.take_turn(replica, patience_s):
+                if choice.is_cheap(replica):
+                    break
+                return None
+            if not (sent := self._prepare(entries, urgent)) or (entries and not sent.entries):
+                return None
+            try:
+                return sent, await datagrams.post(replica, sent.batch, gaps_s)
+            except Challenged:
+                continue
+            except UseHttps:
+                if datagrams.is_open(replica):
+                    fits = probing = False
+                elif urgent and choice.order()[0] != replica:
+                    return None
+                break
+        if probing:
+            return None
+        if urgent and not fits:
+            choice.too_long_s = time.monotonic()
+        await link.connect(replica, router.patience_s)
+        sent = self._prepare(entries, urgent)
+        return (sent, await link.post(replica, sent.batch)) if sent else None
+
+    def _prepare(self, entries: list[Entry], urgent: bool) -> _Sent | None:
+        core = self._core
+        if self._held() or (entries and not core.clock_check.verified):  # A proof can end within a race.
+            return None
+        # Another request may have delivered a live report meanwhile.
+        entries = [entry for entry in entries if not urgent or entry.key in self._live]
+        entries = [entry for entry in entries if entry.key not in core.outbox.withdrawn]
+        clock, notices = core.clock, core.notices.current()
+        backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
+        reports = reports if self._nodes_format >= FORMAT else list(map(without_parts, reports))
+        texts = list(notices.values())
+        batch = Batch(
+            core.gateway,
+            time.time(),
+            reports,
+            backlog,
+            texts,
+            core.plan,
+            FORMAT,
+            core.withheld(),
+            core.outbox.named_schedule,
+            steady=core.clock_check.steady,
+            jumped_s=core.clock_check.jumped_s(),
+            dropped=core.dropped(),
+            guesses=core.notices.guesses,
+            periods=list(core.clock_check.periods().values())
+            if time.monotonic() < self._listing_until_s
+            else None,
+            acknowledged=core.spool.acknowledged,
+            newest=core.outbox.newest,
+            newest_made_s=core.outbox.newest_made_s,
+            proof=core.outbox.proof_to_show(core.file),
+        )
+        return _Sent(batch, entries, clock, notices, time.monotonic())
 
     def _answer_order(self, replica: int, receipt: Receipt) -> None:
         """The operator waits to hear what is withheld, so the node with the order is told each second."""

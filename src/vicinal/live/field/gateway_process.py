@@ -14,12 +14,14 @@ from vicinal.core.process import start_logging
 from vicinal.gateway import datagram, service
 from vicinal.gateway.config import current_file
 from vicinal.gateway.inputs.settings import read_inputs
+from vicinal.gateway.uplink.datagrams import Datagrams
+from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.site.gateway_file import GatewayFile, Link
 from vicinal.site.provisioning.port_allocation import LOOPBACK
 from vicinal.site.settings import read_settings
 
 
-def preload(site: str, gateway: str, _data: str) -> None:
+def preload(site: str, gateway: str, _data: str, _https: bool = False) -> None:
     """Runs a throw-away gateway against a port that hangs up.
 
     It loads what Python, NumPy and OpenSSL load only on first use, which each gateway would otherwise do
@@ -44,6 +46,7 @@ def preload(site: str, gateway: str, _data: str) -> None:
             stand_in.stop()
             await running
 
+    OscoreClient(b"", b"").request(b"")
     logging.disable()
     try:
         with tempfile.TemporaryDirectory() as folder:
@@ -52,14 +55,16 @@ def preload(site: str, gateway: str, _data: str) -> None:
         logging.disable(logging.NOTSET)
 
 
-def run_one(site: str, gateway: str, data: str) -> None:
+def run_one(site: str, gateway: str, data: str, https: bool = False) -> None:
     start_logging(gateway, logging.WARNING)
+    Datagrams.enabled = not https
     service.run(Path(site), gateway, Path(data))
 
 
-def run_many(site: str, data: dict[str, str]) -> None:
+def run_many(site: str, data: dict[str, str], https: bool = False) -> None:
     """Runs several gateways in this process, each with its own socket, spool and connection."""
     start_logging("gateways", logging.WARNING)
+    Datagrams.enabled = not https
     settings, inputs = read_settings(Path(site)), read_inputs(Path(site))
 
     async def run() -> None:

@@ -6,6 +6,7 @@ and handed on in rounds, between which the event loop serves the peers.
 
 import asyncio
 import logging
+import math
 from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
@@ -13,6 +14,7 @@ from time import monotonic
 
 from vicinal.aio import Signal
 from vicinal.core import coap
+from vicinal.core.hedging import HEDGE_S_MAX, datagram_hedge_s
 from vicinal.node.ingest import udp
 from vicinal.node.ingest.frontend import REQUESTS_AT_ONCE, STALE_S
 from vicinal.node.ingest.oscore_server import Keyring, OscoreServer, Request
@@ -21,6 +23,8 @@ from vicinal.node.ingest.submission import Arrival
 
 log = logging.getLogger(__name__)
 QUEUED_MAX = 100_000
+WAITS_S = 40.0
+"""The waits for receipts are added up over spans of this length."""
 
 
 class DatagramServer:
@@ -33,6 +37,9 @@ class DatagramServer:
         """How many have left the queue."""
         self._next_round: asyncio.Handle | None = None
         self._progress = Signal()
+        self._waits = self._earlier_waits = 0, 0.0
+        """How many were answered in this span and in the last, and their waits in all."""
+        self._waits_since_s = -math.inf
         self.warnings: list[str] = []
         self.counters = Counter(link_datagrams=0, link_datagrams_taken=0, link_datagrams_shed=0)
 
@@ -40,10 +47,12 @@ class DatagramServer:
     def listening(self) -> bool:
         return self._port is not None
 
-    @property
-    def in_use(self) -> bool:
-        """Whether any gateway sends datagrams here."""
-        return self._oscore.in_use
+    def hedge_s(self, patience_s: float) -> float:
+        """After how long gateways whose datagrams got no answer try elsewhere. Zero if none sends any."""
+        (count, total_s), (earlier_count, earlier_s) = self._waits, self._earlier_waits
+        if not count or monotonic() - self._waits_since_s > 3 * WAITS_S:
+            return 0.0
+        return datagram_hedge_s(patience_s, (total_s + earlier_s) / (count + earlier_count))
 
     def listen(self, host: str, port: int) -> None:
         try:
@@ -107,6 +116,7 @@ class DatagramServer:
         queue, hear, now_s = self._queue, self._oscore.hear, monotonic()
         arrivals: list[Arrival] = []
         self._next_round = None
+        self._oscore.follow_keys()
         while queue and len(arrivals) < REQUESTS_AT_ONCE and monotonic() < now_s + SLICE_S:
             data, source, read_s = queue.popleft()
             self._passed += 1
@@ -124,4 +134,10 @@ class DatagramServer:
         self._progress.fire()
 
     def _reply(self, request: Request[udp.Source], status: int, body: bytes) -> None:
-        self._oscore.answer(request, coap.code_of(status), body, monotonic())
+        if len(body) > request.envelope.room():
+            body = coap.compressed(body)
+        self._oscore.answer(request, coap.code_of(status), body, now_s := monotonic())
+        if now_s - self._waits_since_s > WAITS_S:
+            self._earlier_waits, self._waits, self._waits_since_s = self._waits, (0, 0.0), now_s
+        count, total_s = self._waits
+        self._waits = count + 1, total_s + min(now_s - request.session.heard_s, HEDGE_S_MAX)

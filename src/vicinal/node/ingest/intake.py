@@ -7,6 +7,7 @@ from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.receipts import patience_s
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
 from vicinal.replication.interfaces import Intake, ReplicaConfig
@@ -69,6 +70,9 @@ class CellIntake(Intake):
         self._server.pause(for_s)
         self._frontends.pause(for_s)
         self._datagrams.pause(for_s)
+
+    def hedge_s(self) -> float:
+        return self._datagrams.hedge_s(patience_s(self._site.newest, self._config.node))
 
     def crowded(self) -> bool:
         return self._server.crowded()

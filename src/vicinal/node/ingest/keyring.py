@@ -1,22 +1,26 @@
 """The secrets of gateways' datagrams. A node stores none, but derives each from its key and a token."""
 
+import math
+import time
 from pathlib import Path
 
-from cryptography.hazmat.primitives import serialization
-
 from vicinal.site.auth.bearer import sender_id, token_proof
-from vicinal.site.auth.oscore import master_secret
+from vicinal.site.auth.node_key import NodeKey
 from vicinal.site.auth.tokens import Access
 from vicinal.site.files import version_of
+from vicinal.site.gateway_file import Secret
+
+FOLLOW_S = 1.0
 
 
 class NodeKeyring:
     def __init__(self, key_path: Path, access: Access) -> None:
         self._key_path, self._access = key_path, access
         self.gateway_with = access.gateway_with
-        self._keys: list[bytes] = []
+        self._keys: list[NodeKey] = []
         """The node's private key, and then the one that it had before a rotation."""
         self._version: object = None
+        self._followed_s = -math.inf
         self._proofs: dict[bytes, str] = {}
         """By Sender ID. Empty where two tokens have the same."""
         self._revision = -1
@@ -30,13 +34,19 @@ class NodeKeyring:
         """
         proof = token_proof(token)
         if self.gateway_with(proof) == gateway and self._proof_of(sender_id(proof)) and self._follow_key():
-            return master_secret(self._keys[0], proof)
+            return self._keys[0].secret(proof).value
         return b""
 
-    def secrets(self, kid: bytes) -> tuple[str, list[bytes]]:
+    def secrets(self, kid: bytes) -> tuple[str, list[Secret]]:
         if not ((proof := self._proof_of(kid)) and self.gateway_with(proof)):
             return "", []
-        return proof, [master_secret(key, proof) for key in self._keys]
+        return proof, [key.secret(proof) for key in self._keys]
+
+    def serials(self) -> list[str]:
+        """A revoked key may have been stolen with every token's proof, so its secrets end with it."""
+        if time.monotonic() - self._followed_s > FOLLOW_S:
+            self._follow_key()
+        return [key.serial for key in self._keys if self._access.node_with(key.serial)]
 
     def _proof_of(self, kid: bytes) -> str:
         if self._revision != self._access.revision:
@@ -48,14 +58,12 @@ class NodeKeyring:
 
     def _follow_key(self) -> bool:
         """Returns whether it has the key that the file now holds."""
+        self._followed_s = time.monotonic()
         try:
             if (version := version_of(self._key_path)) != self._version:
-                key = serialization.load_pem_private_key(self._key_path.read_bytes(), None).private_bytes(
-                    serialization.Encoding.DER,
-                    serialization.PrivateFormat.PKCS8,
-                    serialization.NoEncryption(),
-                )
-                self._keys, self._version = list(dict.fromkeys([key, *self._keys]))[:2], version
+                key = NodeKey(self._key_path)
+                older = [each for each in self._keys if each.serial != key.serial]
+                self._keys, self._version = [key, *older[:1]], version
         except (OSError, ValueError, TypeError):  # TLS logs it.
             return False
         return True

@@ -15,6 +15,7 @@ import msgspec
 from vicinal.core import coap
 from vicinal.site.auth.bearer import SENDER_ID_BYTES
 from vicinal.site.auth.oscore import CHALLENGE_HEAD, R2_BYTES, SHARE_BYTES, Context, cbor_bytes
+from vicinal.site.gateway_file import Secret
 
 AMPLIFICATION_MAX = 3
 """No answer is more than so many times its request, whose source may be forged."""
@@ -23,21 +24,26 @@ NEW_ECHO_S, ECHO_S = 0.25, 300.0
 RETURN_S = 30.0
 """A gateway that has sent nothing for this long counts as having connected anew."""
 _ID_CONTEXT_BYTES = R2_BYTES + SHARE_BYTES
-_OVERHEAD_BYTES_MAX = 42
+_BLOCK_BYTES = 1024, 512, 256
+_OVERHEAD_BYTES_MAX = 49
 """What an answer has beside its body."""
 _OUTER_OPTIONS = {coap.OSCORE, coap.URI_HOST, coap.URI_PORT}
 Source = TypeVar("Source")
 
 
 class Keyring(Protocol):
-    def secrets(self, kid: bytes) -> tuple[str, list[bytes]]:
+    def secrets(self, kid: bytes) -> tuple[str, list[Secret]]:
         """The proof of the token with this Sender ID, and the secrets that its holder may have."""
+
+    def serials(self) -> list[str]:
+        """Those of the secrets that are in force, the newest first."""
 
     def gateway_with(self, proof: str) -> str | None: ...
 
 
 class _Session(msgspec.Struct, gc=False):
     proof: str
+    serial: str
     id_context: bytes
     context: Context
     newest: int = -1
@@ -47,6 +53,9 @@ class _Session(msgspec.Struct, gc=False):
     answer: bytes = b""
     """To that request. Once it is set, the request's nonce is spent."""
     heard_s: float = -math.inf
+    answered_s: float = -math.inf
+    whole: tuple[int, bytes] | None = None
+    """The code and body of an answer whose later blocks have yet to be asked for."""
 
 
 class _Envelope(msgspec.Struct, gc=False):
@@ -57,6 +66,10 @@ class _Envelope(msgspec.Struct, gc=False):
     kid: bytes
     sealed: bytes
     size: int
+
+    def room(self) -> int:
+        """For the body of its answer."""
+        return min(coap.BODY_BYTES_MAX, AMPLIFICATION_MAX * self.size - _OVERHEAD_BYTES_MAX)
 
     def reply(self, code: int, rest: bytes = b"") -> bytes:
         return b"%c%c%b%b" % (coap.ACKNOWLEDGEMENT + len(self.head) - 4, code, self.head[2:], rest)
@@ -85,13 +98,16 @@ class OscoreServer(Generic[Source]):
         """Both are by Sender ID. A challenge is the K_HMAC of Appendix B.2.1, and when it was made."""
         self._echoes: dict[bytes, float] = {}
         self._echo, self._echo_s = b"", -math.inf
+        self.follow_keys()
 
-    @property
-    def in_use(self) -> bool:
-        return bool(self._sessions)
+    def follow_keys(self) -> None:
+        self._serials = self._keyring.serials()
 
     def hear(self, data: bytes, source: Source, came_s: float) -> Request[Source] | None:
-        """The request, if it is new and authentic. A copy is not decrypted, and gets the same answer."""
+        """The request, if it is new and authentic. A copy is not decrypted.
+
+        It gets the same answer, unless that left after it came.
+        """
         if (envelope := _read_envelope(data)) is None:
             return None
         session = self._sessions.get(envelope.kid)
@@ -100,10 +116,12 @@ class OscoreServer(Generic[Source]):
         if session is None:
             return None
         if (number := int.from_bytes(envelope.piv)) <= session.newest:
-            if session.answer and hash(data) == session.copy:
+            if session.answer and came_s >= session.answered_s and hash(data) == session.copy:
                 self._send(session.answer, source)
             return None
-        if (gateway := self._keyring.gateway_with(session.proof)) is None:
+        if (
+            gateway := self._keyring.gateway_with(session.proof)
+        ) is None or session.serial not in self._serials:
             self._sessions.pop(envelope.kid, None)
             self._send(envelope.reply(coap.UNAUTHORIZED), source)
             return None
@@ -116,11 +134,15 @@ class OscoreServer(Generic[Source]):
             gateway, b"", math.inf, came_s - session.heard_s > RETURN_S, source, envelope, session
         )
         session.newest, session.copy, session.answer, session.heard_s = number, hash(data), b"", came_s
+        whole, session.whole = session.whole, None
         if (post := _read_post(plain)) is None:
             self.answer(request, coap.BAD_OPTION, b"", came_s)
             return None
-        echo, request.body = post
-        request.echo_age_s = came_s - self._echoes.get(echo, -math.inf)
+        inner, request.body = post
+        if coap.BLOCK2 in inner and (block := int.from_bytes(inner[coap.BLOCK2])) >> 4:
+            self._answer_block(request, whole or (coap.USE_HTTPS, b""), block >> 4, 16 << block % 8, came_s)
+            return None
+        request.echo_age_s = came_s - self._echoes.get(inner.get(coap.ECHO, b""), -math.inf)
         return request
 
     def answer(self, request: Request[Source], code: int, body: bytes, now_s: float) -> None:
@@ -128,26 +150,48 @@ class OscoreServer(Generic[Source]):
         envelope, session = request.envelope, request.session
         if session.answer or session.newest != int.from_bytes(envelope.piv):
             return
-        if len(body) > min(coap.BODY_BYTES_MAX, AMPLIFICATION_MAX * envelope.size - _OVERHEAD_BYTES_MAX):
-            code, body = coap.USE_HTTPS, b""
-        plain = b"%c%b%b" % (code, self._echo_option(now_s), coap.with_marker(body))
+        if len(body) <= (room := envelope.room()):
+            self._seal(request, code, b"", body, now_s)
+        else:
+            size = next((each for each in _BLOCK_BYTES if each <= room), _BLOCK_BYTES[0])
+            self._answer_block(request, (code, body), 0, size, now_s)
+
+    def _answer_block(
+        self, request: Request[Source], whole: tuple[int, bytes], number: int, size: int, now_s: float
+    ) -> None:
+        (code, body), at = whole, number * size
+        if size > request.envelope.room() or not at < len(body) <= coap.BLOCKS_BYTES_MAX:
+            self._seal(request, coap.USE_HTTPS, b"", b"", now_s)
+            return
+        block = number << 4 | size.bit_length() - 5
+        if at + size < len(body):
+            request.session.whole, block = whole, block | coap.MORE_BLOCKS
+        self._seal(request, code, coap.uint(block), body[at : at + size], now_s)
+
+    def _seal(self, request: Request[Source], code: int, block: bytes, body: bytes, now_s: float) -> None:
+        envelope, session = request.envelope, request.session
+        renew = coap.RENEW_AFTER_ECHO if session.serial not in self._serials[:1] else b""
+        options = coap.inner_options(block, self._echo_at(now_s)) + renew
+        plain = b"%c%b%b" % (code, options, coap.with_marker(body))
         session.answer = envelope.protected_reply(b"", session.context.seal_answer(envelope.piv, plain))
+        session.answered_s = now_s
         self._send(session.answer, request.source)
 
-    def _echo_option(self, now_s: float) -> bytes:
+    def _echo_at(self, now_s: float) -> bytes:
         if now_s - self._echo_s >= NEW_ECHO_S:
             self._echo, self._echo_s = os.urandom(coap.ECHO_BYTES), now_s
             self._echoes[self._echo] = now_s
             while now_s - self._echoes[oldest := next(iter(self._echoes))] >= ECHO_S:
                 del self._echoes[oldest]
-        return coap.ECHO_HEAD + self._echo
+        return self._echo
 
     def _meet(self, envelope: _Envelope, source: Source, now_s: float) -> _Session | None:
         """Appendix B.2. Challenges a request #1, or returns the session in which to try a request #2."""
         kid, id_context = envelope.kid, envelope.id_context
         proof, secrets = self._keyring.secrets(kid)
         for secret in secrets:
-            if (context := Context(secret, kid, id_context)).open_request(envelope.piv, envelope.sealed):
+            context = Context(secret.value, kid, id_context)
+            if secret.serial in self._serials and context.open_request(envelope.piv, envelope.sealed):
                 break
         else:
             self._send(envelope.reply(coap.UNAUTHORIZED), source)
@@ -156,12 +200,10 @@ class OscoreServer(Generic[Source]):
         if now_s - made_s >= CHALLENGE_S:
             key, _ = self._challenges[kid] = os.urandom(16), now_s
         elif hmac.compare_digest(id_context[:R2_BYTES], _r2(key, id_context[: R2_BYTES // 2])):
-            return _Session(proof, id_context, context)
-        r2, plain = (
-            _r2(key, os.urandom(R2_BYTES // 2)),
-            b"%c%b" % (coap.UNAUTHORIZED, self._echo_option(now_s)),
-        )
-        sealed = Context(secret, kid, r2 + id_context).seal_answer(envelope.piv, plain, 0)
+            return _Session(proof, secret.serial, id_context, context)
+        r2 = _r2(key, os.urandom(R2_BYTES // 2))
+        plain = b"%c%b" % (coap.UNAUTHORIZED, coap.inner_options(b"", self._echo_at(now_s)))
+        sealed = Context(secret.value, kid, r2 + id_context).seal_answer(envelope.piv, plain, 0)
         self._send(envelope.protected_reply(CHALLENGE_HEAD + r2, sealed), source)
         return None
 
@@ -200,12 +242,12 @@ def _unwrapped(named: bytes) -> bytes:
     return next((each for each in endings if cbor_bytes(each) == named), b"")
 
 
-def _read_post(plain: bytes) -> tuple[bytes, bytes] | None:
-    """The Echo and the body."""
+def _read_post(plain: bytes) -> tuple[dict[int, bytes], bytes] | None:
+    """The inner options and the body."""
     try:
         inner, body = coap.read_options(plain, 1)
     except coap.Malformed:
         return None
-    if plain[0] != coap.POST or any(map(coap.is_critical, inner)):
+    if plain[0] != coap.POST or any(map(coap.is_critical, inner.keys() - {coap.BLOCK2})):
         return None
-    return inner.get(coap.ECHO, b""), body
+    return inner, body

@@ -47,6 +47,8 @@ PRESSED_UNTIL_S = 7.0
 """The same under overload, when breaks keep coming, and building, voting and reading take seconds."""
 SLOW_PEER_S = 1.5
 """After a close. Until then, reports may be on their way through a slow replica, or one that is just back."""
+BLOCKED_SHARE, HEDGE_ARRIVES_S = 0.001, 0.2
+"""With more of the expected gateways missing, UDP may have been blocked, so their hedges are waited for."""
 SETTLING_WINDOWS = 2.5
 """After a replica has recovered, its gateways move back to it, and some must try twice."""
 CUT_OFF_S = 1.5
@@ -343,6 +345,8 @@ class Gatherer:
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
         failing_over |= len(healthy) > 2 and self.arrivals.lacks_few(window)
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
+        if len(missing) > BLOCKED_SHARE * len(self.arrivals.expected) and (hedge_s := self._intake.hedge_s()):
+            due_s = max(due_s, hedge_s + HEDGE_ARRIVES_S)
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()

@@ -7,8 +7,7 @@ So no power cut or old disk can repeat a nonce. A node's Sender ID is empty.
 import hmac
 from typing import NamedTuple
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from vicinal.site.auth import ccm
 
 SHARE_BYTES, R2_BYTES = 8, 16
 """A gateway's share of an ID Context, and a node's."""
@@ -66,7 +65,8 @@ class Context:
 
         common_iv = int.from_bytes(derive(b"", b"IV", _NONCE_BYTES))
         self._client, self._server = (
-            AESCCM(derive(sender, b"Key", 16), algorithm.tag_bytes) for sender in (kid, server_id)
+            ccm.library().cipher(derive(sender, b"Key", 16), algorithm.tag_bytes)
+            for sender in (kid, server_id)
         )
         self._client_nonce, self._server_nonce = (
             common_iv ^ (len(sender) << 96 | int.from_bytes(sender) << 40) for sender in (kid, server_id)
@@ -95,8 +95,8 @@ class Context:
         return b"\x83\x68Encrypt0\x40" + cbor_bytes(b"%b%b\x40" % (self._aad_head, cbor_bytes(piv)))
 
 
-def _opened(cipher: AESCCM, nonce: bytes, sealed: bytes, aad: bytes) -> bytes | None:
+def _opened(cipher: ccm.Cipher, nonce: bytes, sealed: bytes, aad: bytes) -> bytes | None:
     try:
         return cipher.decrypt(nonce, sealed, aad)
-    except InvalidTag:
+    except ccm.library().invalid_tag:
         return None

@@ -172,7 +172,10 @@ class Access:
 
     def peer(self, peercert: dict[str, Any] | None) -> str | None:
         """The node that this verified certificate proves, unless it was revoked."""
-        return self._holder(Role.NODE, serial_of(peercert)) if peercert else None
+        return self.node_with(serial_of(peercert)) if peercert else None
+
+    def node_with(self, serial: str) -> str | None:
+        return self._holder(Role.NODE, serial)
 
     def revocations(self, known: int) -> tuple[Revocation, ...]:
         """The revocations to send to a gateway, given the digest of what it knows."""

@@ -14,10 +14,11 @@ from vicinal.core.errors import InputError
 from vicinal.core.fleet import check_fleet
 from vicinal.core.groups import pole_gateways
 from vicinal.core.kinds import Kinds, KindSettings, Ranges
-from vicinal.core.report import ALWAYS_FITTING, PATIENCE_S_A_GATEWAY, check_gateway_size
+from vicinal.core.report import ALWAYS_FITTING, DATAGRAMS_LEVEL, PATIENCE_S_A_GATEWAY, check_gateway_size
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
+from vicinal.site.auth.bearer import sender_id
 from vicinal.site.auth.grants import Grant, Role, write_grants
 from vicinal.site.auth.tokens import new_token
 from vicinal.site.boundaries import check_boundaries
@@ -120,7 +121,7 @@ def create_site(
             ports = port_allocation.deal_radio_ports(poles, servers, gateway_ports)
         else:
             ports = port_allocation.radio_ports(poles, servers, listening=listening)
-        grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem, ports)]
+        grants = [grant]
         for node in named:
             pem, serial = issuer.issue(node)
             write_new(paths.node_key(draft, node.name), pem, SECRET)
@@ -132,6 +133,7 @@ def create_site(
             for file, data in files.items():
                 write_new(file, data, SECRET)
             grants += issued
+        grants += _write_gateways(draft, header, city, settings, issuer.pem, ports)
         write_grants(draft, grants)
         write_settings(draft, settings)
     if len(city.gateway_ids) >= last_update.GATEWAYS_MIN:
@@ -176,12 +178,18 @@ def check_contents(contents: Contents, kinds: Kinds) -> None:
 def _write_gateways(
     folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str, udp_ports: list[int]
 ) -> list[Grant]:
+    from vicinal.site.auth.node_key import NodeKey
+
+    keys = {node.name: NodeKey(paths.node_key(folder, node.name)) for node in settings.nodes}
     grants, ports = [], iter(udp_ports)
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
         if groups.is_group(city.gateway_ids[gateway]):
             continue
         file, grant = new_gateway(plan, city.roster(gateway), replicas, next(ports), settings, ca_pem)
         file = file.with_limits(settings.kind_table, settings.lateness_days)
+        if file.patience_s and plan.level >= DATAGRAMS_LEVEL:
+            by_node = {name: keys[name].secret(grant.proof) for name in replicas}
+            file = replace(file, secrets=gateway_file.Secrets(sender_id(grant.proof), by_node))
         write_new(paths.gateway_file(folder, grant.name), file.encode(), SECRET)
         grants.append(grant)
     return grants

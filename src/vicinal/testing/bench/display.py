@@ -46,7 +46,7 @@ def describe(result: Result) -> str:
         "",
         f"Central, all nodes: {central.core_s_per_window:.2f} core-s a window, {central.memory_mb:,.0f} MB",
         f"  Main processes and front ends: {central.intake_core_s_per_window:.2f} core-s a window",
-        *([f"  MB a window: {traffic}"] if traffic else []),
+        *([f"  MB a window over TCP: {traffic}"] if traffic else []),
         f"Gateways: {gateway.memory_mb:,.0f} MB in {gateway.processes:,} processes, "
         f"{gateway.core_share:.2%} of a core each, {gateway.report_bytes:,.0f} bytes a report",
         *verdict(result.outcome),

@@ -13,3 +13,8 @@ class Fault(StrEnum):
     """One of three zones, and so a third of the nodes, is killed."""
     RECONNECT = "reconnect"
     """Every gateway loses its connections at once."""
+
+
+class Transport(StrEnum):
+    AUTO = "auto"
+    HTTPS = "https"

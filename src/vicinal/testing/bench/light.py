@@ -1,6 +1,6 @@
 """Many gateways in one process, which cost little at a window's close.
 
-Each is the real gateway, with its own spool, uplink and TLS connections. It takes its reports from the tape,
+Each is the real gateway, with its own spool, uplink and sockets. It takes its reports from the tape,
 and sends each when a gateway in the field would.
 """
 
@@ -29,6 +29,7 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.service import CHORES_S, Gateway
 from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.uplink.datagrams import Datagrams
 from vicinal.live.field.feeder import Fed
 from vicinal.live.field.sensor_feed import TALLY
 from vicinal.live.scenario import Story
@@ -40,7 +41,7 @@ from vicinal.testing.bench import tape
 
 ACKS = "acks.msgpack"
 GATEWAYS_MIN, GATEWAYS_MAX = 100, 2500
-"""For one process. Each holds up to seven files open."""
+"""For one process. Each holds up to ten files open."""
 GATEWAYS_PER_CORE = 400
 """Past this, the reports must be recorded before the run."""
 QUIET_SHARE = 0.5
@@ -197,6 +198,7 @@ class _Fleet:
 def run(site: str, story: Story, folder: str, data: dict[str, str], name: str) -> None:
     """Plays the story for the gateways in `data`, which has each one's folder. It runs until it is killed."""
     start_logging(name, logging.WARNING)
+    Datagrams.enabled = not story.https
 
     async def play() -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -21,7 +21,7 @@ from vicinal.synth.city import SENSORS_PER_GATEWAY
 from vicinal.testing.bench import light, tape
 from vicinal.testing.bench.city import MeasuredCity
 from vicinal.testing.bench.costs import CentralCost, Costs, GatewayCost
-from vicinal.testing.bench.fault import Fault
+from vicinal.testing.bench.fault import Fault, Transport
 from vicinal.testing.bench.outcome import Outcome, Records, gather, gather_fed, gather_stored
 
 LOSS = 0.02
@@ -46,6 +46,7 @@ class Trial:
     loss: float = LOSS
     sensors_per_gateway: int = SENSORS_PER_GATEWAY
     flap: float = 0.0
+    transport: Transport = Transport.AUTO
 
 
 @dataclass(frozen=True)
@@ -144,6 +145,7 @@ def run(
         sensors_per_gateway=trial.sensors_per_gateway,
         light=trial.light,
         flap=trial.flap,
+        https=trial.transport == Transport.HTTPS,
     )
     if tapes:
         tapes.mkdir(parents=True, exist_ok=True)

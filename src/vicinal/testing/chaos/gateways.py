@@ -4,8 +4,10 @@ import asyncio
 import gc
 import logging
 import time
+from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvloop
 from msgspec.structs import replace
@@ -16,11 +18,14 @@ from vicinal.core.roster import MEANS_FORMAT
 from vicinal.gateway.config import current_file
 from vicinal.gateway.inputs.settings import Inputs
 from vicinal.gateway.service import Gateway
+from vicinal.gateway.uplink.datagrams import Datagrams
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.settings import Settings, read_settings
 from vicinal.testing.chaos import fault_shim, partners
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED, note_reports
+
+_Post = Callable[..., Coroutine[Any, Any, Receipt]]
 
 
 def run(site: str, data: dict[str, str], dial: str) -> None:
@@ -55,15 +60,20 @@ def _keep_own_addresses(settings: Settings) -> None:
 
 
 def _note_posts(folders: dict[str, Path]) -> None:
-    post, true_time = Link.post, time.time
+    for carrier in Link, Datagrams:
+        carrier.post = _noting(carrier.post, folders)  # type: ignore[method-assign]
 
-    async def noting_post(self: Link, replica: int, batch: Batch) -> Receipt:
+
+def _noting(post: _Post, folders: dict[str, Path]) -> _Post:
+    true_time = time.time
+
+    async def noting_post(self: object, replica: int, batch: Batch, *rest: object) -> Receipt:
         note_reports(folders[batch.gateway], POSTED, batch.reports, true_time())
-        receipt = await post(self, replica, batch)
+        receipt = await post(self, replica, batch, *rest)
         stored = [
             r for r, outcome in zip(batch.reports, receipt.outcomes, strict=True) if outcome is Outcome.STORED
         ]
         note_reports(folders[batch.gateway], ACKNOWLEDGED, stored, true_time())
         return receipt
 
-    Link.post = noting_post  # type: ignore[method-assign]
+    return noting_post

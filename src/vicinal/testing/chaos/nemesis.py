@@ -24,6 +24,8 @@ class Nemesis:
         """An old disk of each node."""
         self.first_copies: dict[str, Path] = {}
         """Each node's disk from before the run."""
+        self.secrets: dict[str, bytes] = {}
+        """An old file of each gateway's secrets."""
         self.store = store
         self.backups: list[Path] = []
         self.kind, self.node, self.length_s = "", "", 0.0

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import random
 import threading
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -12,9 +13,12 @@ from typing import Any, TypeVar
 import uvloop
 
 from vicinal.site.provisioning.port_allocation import LOOPBACK
+from vicinal.testing.chaos.udp_relay import UdpRelay
 
 CHUNK_BYTES = 1 << 16
 RETRANSMIT_S = 0.2
+REORDER_S, REPLAY_S = 3.0, 40.0
+"""The longest that a datagram is held back, and that a copy is kept."""
 Way = tuple[str, str]
 """From one party to another. A party is a node, or a side's gateways."""
 _T = TypeVar("_T")
@@ -22,7 +26,10 @@ _T = TypeVar("_T")
 
 @dataclass(frozen=True)
 class Condition:
-    """TCP turns loss into delay, so bytes are held up but never dropped from a connection that lives."""
+    """TCP turns loss into delay, so bytes are held up but never dropped from a connection that lives.
+
+    Datagrams are dropped where bytes are held up, and have faults of their own, each given as a chance.
+    """
 
     cut: bool = False
     barred: bool = False
@@ -31,6 +38,26 @@ class Condition:
     loss: float = 0.0
     """The chance that a chunk needs sending again. A tenth as often, its connection is reset."""
     bytes_per_s: float = float("inf")
+    datagram_loss: float = 0.0
+    repeat: float = 0.0
+    reorder: float = 0.0
+    replay: float = 0.0
+    rebind: float = 0.0
+    """That a NAT gives the sender a new port, and drops what comes to the old one."""
+
+    def datagram_delays_s(self, size: int, chance: Callable[[], float]) -> list[float]:
+        """When each copy of a datagram arrives. One that is lost may still be replayed."""
+        if self.cut:
+            return []
+        delay_s = self.delay_s * (0.5 + chance()) + size / self.bytes_per_s
+        if chance() < self.reorder:
+            delay_s += REORDER_S * chance()
+        delays_s = [] if chance() < max(self.loss, self.datagram_loss) else [delay_s]
+        if chance() < self.repeat:
+            delays_s *= 2
+        if chance() < self.replay:
+            delays_s.append(delay_s + REPLAY_S * chance())
+        return delays_s
 
 
 CLEAR = Condition()
@@ -42,6 +69,8 @@ class Network:
 
     def __init__(self, seed: int) -> None:
         self._random = random.Random(seed)
+        self._datagram_random = random.Random(f"datagrams {seed}")
+        self._relays: list[UdpRelay] = []
         self._conditions: dict[Way, Condition] = {}
         self._servers: list[asyncio.Server] = []
         self._carrying: dict[asyncio.Task[Any], Way] = {}
@@ -51,10 +80,8 @@ class Network:
         self._thread.start()
 
     def route(self, way: Way, port: int) -> int:
-        """The port at which the way's sender reaches this loopback port of its receiver."""
-        server = self._do(asyncio.start_server(partial(self._carry, way, port), LOOPBACK, backlog=4096))
-        self._servers.append(server)
-        return int(server.sockets[0].getsockname()[1])
+        """The port, of TCP and UDP, at which the way's sender reaches this loopback port of its receiver."""
+        return self._do(self._route(way, port))
 
     def impair(self, ways: Iterable[Way], condition: Condition = CUT) -> None:
         self._do(self._set(self._conditions | dict.fromkeys(ways, condition), reset=False))
@@ -71,6 +98,8 @@ class Network:
         async def stop() -> None:
             for server in self._servers:
                 server.close()
+            for relay in self._relays:
+                relay.close()
             await self._end(list(self._carrying))
 
         self._do(stop())
@@ -80,6 +109,32 @@ class Network:
 
     def _do(self, work: Coroutine[Any, Any, _T]) -> _T:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
+
+    async def _route(self, way: Way, port: int) -> int:
+        def rebinds() -> bool:
+            return self._datagram_random.random() < self._conditions.get(way, CLEAR).rebind
+
+        while True:
+            server = await asyncio.start_server(partial(self._carry, way, port), LOOPBACK, backlog=4096)
+            own = int(server.sockets[0].getsockname()[1])
+            try:
+                self._relays.append(UdpRelay(own, port, partial(self._carry_datagram, way), rebinds))
+            except OSError as error:
+                server.close()
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            else:
+                self._servers.append(server)
+                return own
+
+    def _carry_datagram(self, opened: Way, answer: bool, size: int, deliver: Callable[[], None]) -> None:
+        def arrive() -> None:
+            if not self._blocked(way, opened):
+                deliver()
+
+        way = opened[::-1] if answer else opened
+        for delay_s in self._conditions.get(way, CLEAR).datagram_delays_s(size, self._datagram_random.random):
+            self._loop.call_later(delay_s, arrive)
 
     async def _set(self, conditions: dict[Way, Condition], reset: bool) -> None:
         if reset:

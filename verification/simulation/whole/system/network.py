@@ -15,6 +15,8 @@ from socket import _socket
 LATENCY_S = 3e-4
 RETRANSMIT_S = 0.2
 FULL_BUFFER_S = 0.01
+PORT_BYTES = 4
+"""A datagram crosses its socket pair behind its sender's port."""
 SIZE_STEP = 4096
 """Bandwidth is charged in such steps, since the length of a TLS handshake is not the seed's to decide."""
 
@@ -29,6 +31,8 @@ class Network:
         self.latency_s = LATENCY_S * kernel.random.choice((1, 1, 5, 30))
         self.conditions = {}
         self.flows = {}
+        self.link_datagrams = 0
+        """How many were sent between gateways and nodes."""
 
     def set_conditions(self, conditions, reset=False):
         """`reset` ends the connections that the old conditions struck."""
@@ -80,10 +84,31 @@ class Network:
             out.opposite, back.opposite = back, out
         self.kernel.after(self.delay_s(way[::-1], 0) or RETRANSMIT_S, then, accepted)
 
-    def deliver_datagram(self, data, port):
-        if (receiver := self.bound.get((socket.SOCK_DGRAM, port))) and receiver.is_open():
+    def send_datagram(self, sender, data, port):
+        """A gateway's socket to a node is connected. Others are radios, which no fault of links strikes."""
+        if not (receiver := self.bound.get((socket.SOCK_DGRAM, port))) or not (
+            sender._peer or receiver._peer
+        ):
+            self.kernel.after(LATENCY_S, self.deliver_datagram, data, 0, port)
+            return
+        self.link_datagrams += 1
+        here, chance = sender.process.machine, self.kernel.random.random
+        way, delays_s = (here.party, receiver.process.machine.party), [0.0]
+        if condition := self.conditions.get(way):
+            delays_s = condition.datagram_delays_s(len(data), chance)
+            if sender._peer and chance() < condition.rebind:
+                del self.bound[socket.SOCK_DGRAM, sender._address[1]]
+                sender.bind(("127.0.0.1", next(self.ports)))
+        route = here, receiver.process.machine, way if sender._peer else way[::-1]
+        for delay_s in delays_s:
+            delay_s += self.latency_s * (0.5 + chance())
+            self.kernel.after(delay_s, self.deliver_datagram, data, sender._address[1], port, route)
+
+    def deliver_datagram(self, data, from_port, port, route=None):
+        receiver = self.bound.get((socket.SOCK_DGRAM, port))
+        if receiver and receiver.is_open() and not (route and self.blocks(*route)):
             with suppress(OSError):
-                receiver.far_end.send(data)
+                receiver.far_end.send(from_port.to_bytes(PORT_BYTES) + data)
 
 
 class _Flow:
@@ -212,15 +237,24 @@ class Socket(socket.socket):
         network.kernel.after(network.latency_s, network.connect, self, address[1], then)
 
     def connect(self, address):
-        raise NotImplementedError("only an event loop can open a simulated connection")
+        if self.type != socket.SOCK_DGRAM:
+            raise NotImplementedError("only an event loop can open a simulated connection")
+        self._peer = address
+        self.bind(self._address)
+
+    def send(self, data, *flags):
+        return self.sendto(data, self._peer) if self.type == socket.SOCK_DGRAM else super().send(data, *flags)
 
     def sendto(self, data, address):
-        network = self.network
-        network.kernel.after(LATENCY_S, network.deliver_datagram, bytes(data), address[1])
+        self.network.send_datagram(self, bytes(data), address[1])
         return len(data)
 
+    def recv(self, size, *flags):
+        return self.recvfrom(size)[0] if self.type == socket.SOCK_DGRAM else super().recv(size, *flags)
+
     def recvfrom(self, size):
-        return self.recv(size), ("127.0.0.1", 0)
+        data = super().recv(PORT_BYTES + size)
+        return data[PORT_BYTES:], ("127.0.0.1", int.from_bytes(data[:PORT_BYTES]))
 
     def getsockname(self):
         return self._address

@@ -6,10 +6,12 @@ import resource
 import signal
 import time
 from collections.abc import Callable
+from dataclasses import replace as replace_fields
 
 import psutil
 from msgspec.structs import replace
 
+from vicinal.gateway.uplink import secrets
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
 from vicinal.testing.chaos.faults import archive, clocks, healing, load, operations, rolls, steps
@@ -20,6 +22,9 @@ from vicinal.testing.chaos.faults.clocks import (
     node_clock,
 )
 from vicinal.testing.chaos.faults.links import (
+    ROUGH,
+    block_datagrams,
+    block_some_datagrams,
     cut_gateways,
     cut_link,
     duplicates,
@@ -27,6 +32,7 @@ from vicinal.testing.chaos.faults.links import (
     lossy_links,
     one_way,
     partition,
+    rough_datagrams,
     slow_links,
     split,
 )
@@ -237,6 +243,24 @@ def kill_gateways(s: Nemesis) -> Fault:
     return Fault(s.kind, start_s, time.time(), strands=True)
 
 
+def replay_datagrams(s: Nemesis) -> Fault:
+    """Copies of old datagrams keep coming, while a node returns on an old disk and gateways restart.
+
+    Those gateways have the secrets that they had when this fault last struck, or none.
+    """
+    start_s, cluster = time.time(), s.cluster
+    cluster.network.impair(between(cluster.nodes, SIDES), replace_fields(ROUGH, replay=1.0))
+    time.sleep(2 * s.window_s)
+    for gateway in cluster.few:
+        path = cluster.gateway_data(gateway) / secrets.NAME
+        old, s.secrets[gateway] = s.secrets.get(gateway, b""), path.read_bytes() if path.exists() else b""
+        path.write_bytes(old)
+    cluster.restart_gateways(cluster.few)
+    fault = old_disk(s)
+    cluster.network.heal()
+    return replace(fault, start_s=start_s, strands=True)
+
+
 _COMMON = (kill, pause)
 _OTHERS = (
     *(stop, kill_child, pause_part, partition, isolate, one_way, cut_link, cut_gateways, split),
@@ -251,6 +275,7 @@ _OTHERS = (
 )
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
 _ROLLS = (rolls.roll, rolls.reimage, rolls.upgrade)
+_DATAGRAMS = (block_datagrams, block_some_datagrams, rough_datagrams, replay_datagrams)
 _HEALING = (healing.zone, healing.replace_, healing.replaced_returns)
 _ARCHIVE = (
     archive.store_down,
@@ -261,12 +286,12 @@ _ARCHIVE = (
 )
 STRIKES: dict[str, Strike] = {
     strike.__name__.strip("_").replace("_", "-"): strike
-    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE
+    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE + _DATAGRAMS
 }
 STORE_KINDS = [kind for kind in STRIKES if STRIKES[kind] in _ARCHIVE]
 DECK = (
-    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES + _ROLLS + _HEALING + _ARCHIVE]
+    [kind for kind in STRIKES if STRIKES[kind] in _COMMON + _OTHERS]
     + ["kill", "pause"] * 2
     + ["one-way", "damage"]
 )
-"""Shuffled and dealt, again and again. Changes of plan and rolls strike only when they are named."""
+"""Shuffled and dealt, again and again. The other kinds strike only when they are named."""

@@ -10,6 +10,8 @@ from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.chaos.network import Condition, Way
 
+ROUGH = Condition(datagram_loss=0.15, repeat=0.3, reorder=0.2, replay=0.7, rebind=0.3)
+
 
 def _impair(s: Nemesis, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
     """Impairs links for a time. While some node goes round the proxies, none is surely cut off."""
@@ -86,3 +88,21 @@ def duplicates(s: Nemesis) -> Fault:
     fault = s.last([], at_least_s=s.window_s, holds_up=_side(s, SIDES[0]), note=f"{count} reports resent")
     s.cluster.network.heal(reset=True)
     return fault
+
+
+def block_datagrams(s: Nemesis) -> Fault:
+    """No datagram reaches a node, as after a change to a firewall. Nothing is excused."""
+    ways = [(side, node) for side in SIDES for node in s.cluster.nodes]
+    return _impair(s, ways, Condition(datagram_loss=1.0), [], at_least_s=2 * s.window_s)
+
+
+def block_some_datagrams(s: Nemesis) -> Fault:
+    """UDP is dropped one way or both, at one node or all, for half of the gateways or all."""
+    ways = between(s.random.choice(([s.node], s.cluster.nodes)), s.random.choice((SIDES, SIDES[:1])))
+    ways = s.random.choice((ways, ways[::2], ways[1::2]))
+    return _impair(s, ways, Condition(datagram_loss=1.0), [], at_least_s=2 * s.window_s, note=str(ways))
+
+
+def rough_datagrams(s: Nemesis) -> Fault:
+    """Datagrams are lost, repeated, reordered and replayed, and NATs rebind. Nothing is excused."""
+    return _impair(s, between(s.cluster.nodes, SIDES), ROUGH, [], at_least_s=3 * s.window_s)

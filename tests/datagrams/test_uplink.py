@@ -1,0 +1,177 @@
+"""A whole gateway, with windows of one second, and a stand-in for the nodes that also takes datagrams."""
+
+import asyncio
+import contextlib
+import random
+from functools import partial
+
+import msgspec
+import pytest
+import uvloop
+
+from tests.gateway.centre import Centre, until
+from tests.gateway.test_service import gateway_of
+from vicinal.core.report import Batch
+from vicinal.core.timing import Timing
+from vicinal.gateway import service
+from vicinal.gateway.uplink import datagrams, secrets, udp_exchange
+from vicinal.gateway.uplink.replica_selection import Router
+from vicinal.gateway.uplink.sender import Uplink
+from vicinal.gateway.uplink.transport_choice import STANDBY_PATIENCES, TransportChoice, Via
+from vicinal.node.ingest.datagrams import DatagramServer
+from vicinal.node.ingest.keyring import NodeKeyring
+from vicinal.site import paths
+from vicinal.site.auth import credentials
+from vicinal.site.auth.tokens import Access, Role
+from vicinal.site.provisioning import create
+
+pytestmark = pytest.mark.live
+
+
+class Ports:
+    """The replicas' UDP ports."""
+
+    def __init__(self, centre, stack):
+        self.centre, self.drops, self._tasks = centre, lambda data: False, set()
+        for replica, link in zip(centre.replicas, centre.file.links, strict=True):
+            keyring = NodeKeyring(paths.node_key(centre.site.path, link.name), Access(centre.site.path))
+            replica.secret_for = keyring.secret_for
+            server = stack.enter_context(
+                contextlib.closing(DatagramServer(keyring, partial(self._take, replica)))
+            )
+            server.listen(link.host, link.port)
+            server._oscore.hear = partial(self._unless_dropped, server._oscore.hear)
+
+    def _unless_dropped(self, hear, data, *rest):
+        return None if self.drops(data) else hear(data, *rest)
+
+    def _take(self, replica, arrivals):
+        async def answer(arrival):
+            arrival.reply(200, await replica.answer(msgspec.msgpack.decode(arrival.body, type=Batch)))
+
+        self._tasks.update(asyncio.create_task(answer(each)) for each in arrivals)
+
+    def batches(self):
+        return sorted(
+            (each for replica in self.centre.replicas for each in replica.batches), key=lambda b: b[0]
+        )
+
+    async def next_report(self, by_datagram, fell_back=False):
+        def has_come():
+            live = (batch for _, batch in self.batches()[before:] if len(batch.reports) == 1)
+            return any((bool(each.echo_held_s), each.fell_back) == (by_datagram, fell_back) for each in live)
+
+        before = len(self.batches())
+        await until(has_come, 60)
+
+    def connections(self):
+        return [len(replica.connections) for replica in self.centre.replicas]
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    def play(story, large=False, dials=False):
+        """A `large` site is as of 30,000 gateways, and opens spare connections only if `dials`."""
+
+        async def main():
+            with contextlib.ExitStack() as stack:
+                async with Centre(tmp_path, Timing(1, 1)).running() as centre:
+                    for replica in centre.replicas:
+                        replica.patience_s = centre.file.patience_s
+                    await story(centre, Ports(centre, stack))
+
+        if large:
+            monkeypatch.setattr(create, "PATIENCE_S_A_GATEWAY", 3.0)
+            monkeypatch.setattr(Router, "datagram_hedge_s", lambda _: 3.0)  # A busy machine gets time.
+        if large and not dials:
+            monkeypatch.setattr(TransportChoice, "_may_call", lambda *_: False)
+        uvloop.run(main())
+
+    monkeypatch.setattr(service, "CHORES_S", 0.2)
+    monkeypatch.setattr(udp_exchange, "EXCHANGE_S_MAX", 4.0)
+    monkeypatch.setattr(datagrams, "PROBE_S_MAX", 2.0)
+    return play
+
+
+def test_it_falls_back_while_udp_is_blocked_says_so_and_returns(play):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+            ports.drops = bool
+            await ports.next_report(by_datagram=False, fell_back=True)
+            ports.drops = lambda data: False
+            await ports.next_report(by_datagram=True)
+        assert centre.windows() == set(range(min(centre.windows()), max(centre.windows()) + 1))
+
+    play(story)
+
+
+def test_a_lost_datagram_is_sent_again_before_the_hedge(play):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+            await ports.next_report(by_datagram=True)
+            seen, began = set(), len(ports.batches())
+            ports.drops = lambda data: data not in seen and not seen.add(data)
+            for _ in range(3):
+                await ports.next_report(by_datagram=True)
+            assert all(batch.echo_held_s for _, batch in ports.batches()[began:] if batch.reports)
+
+    play(story, large=True)
+
+
+def test_a_large_site_needs_no_handshake_to_start_or_for_a_long_receipt(play):
+    async def story(centre, ports):
+        for replica in centre.replicas:
+            replica.detail = random.Random(0).randbytes(2000).hex()
+        async with gateway_of(centre):
+            for _ in range(3):
+                await ports.next_report(by_datagram=True)
+        assert ports.connections() == [0, 0, 0]
+
+    play(story, large=True)
+
+
+def test_in_a_large_site_a_block_finds_a_connection_open_even_if_a_probe_meets_it_first(play, monkeypatch):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            await until(lambda: ports.connections()[1])
+            await ports.next_report(by_datagram=True)
+            monkeypatch.setattr(TransportChoice, "_may_call", lambda *_: False)  # Now only reports dial.
+            ports.drops, opened = bool, ports.connections()
+            await uplinks[0]._probe(0, Via.DATAGRAM)
+            await ports.next_report(by_datagram=False)
+            assert ports.connections() == opened == [0, 1, 0]
+
+    uplinks, warm = [], Uplink.warm
+    monkeypatch.setattr(Uplink, "warm", lambda uplink: uplinks.append(uplink) or warm(uplink))
+    monkeypatch.setattr(TransportChoice, "_may_call", lambda _, mean: mean == STANDBY_PATIENCES)
+    play(story, large=True, dials=True)
+
+
+def test_after_a_rotation_the_new_secret_is_fetched_before_the_old_one_ends(play):
+    async def story(centre, ports):
+        node = centre.file.links[0].name
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+            old = secrets.read_secrets(centre.data).by_node[node].value
+            credentials.rotate(centre.site, Role.NODE, node, 3600)
+            await until(lambda: secrets.read_secrets(centre.data).by_node[node].value != old)
+            await ports.next_report(by_datagram=True)
+
+    play(story)
+
+
+def test_a_stale_secret_is_replaced(play):
+    async def story(centre, ports):
+        keyrings = [replica.secret_for for replica in centre.replicas]
+        for replica in centre.replicas:
+            replica.secret_for = lambda *_: b"from an old disk"
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=False, fell_back=True)
+        for replica, secret_for in zip(centre.replicas, keyrings, strict=True):
+            replica.secret_for = secret_for
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+
+    play(story)
