@@ -39,7 +39,7 @@ class Port:
         self.taken.append((body, waited_s))
         reply(200, body + b"!")
 
-    def flush(self):
+    def flush_if_full(self):
         pass
 
     async def connect(self):

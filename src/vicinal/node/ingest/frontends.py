@@ -44,7 +44,7 @@ class Backend(Protocol):
 
     def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float = 0.0) -> None: ...
 
-    def flush(self) -> None: ...
+    def flush_if_full(self) -> None: ...
 
 
 class _Frontend:
@@ -126,8 +126,8 @@ class Frontends:
                     take(caller[0], body, partial(reply, number, caller[1]), now_s - read_s)
                 else:
                     reply(number, 0, *UNKNOWN_TOKEN)
+            self._backend.flush_if_full()
             if 2 * len(requests.each) > frontend.REQUESTS_AT_ONCE:
-                self._backend.flush()
                 for _ in range(TURNS_BETWEEN):
                     await asyncio.sleep(0)
         return Ready()

@@ -44,10 +44,10 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
-LINGER_S = 0.006
-"""A batch waits this long for others to share its steps."""
-ROUND_BATCHES = 96
-"""So many wait for no others."""
+LINGER_S_MIN, LINGER_S_A_GATEWAY, LINGER_S_MAX = 0.006, 2e-6, 0.04
+"""A batch waits this long for others to share its steps, whose fixed cost is that of some fifty batches."""
+ROUND_BATCHES, ROUND_BYTES = 512, 1 << 17
+"""So much waits for no more. It holds the event loop for 5 to 15 ms."""
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -88,6 +88,8 @@ class Ingest:
         self._late_edits = LateEdits(site, forwarder)
         self._quota = Quota(forwarder.is_waiting)
         self._queue: list[Arrival] = []
+        self._queued_bytes = 0
+        self._lingering: asyncio.TimerHandle | None = None
         self._statuses = GatewayStatuses(routes)
         self._admission = Admission(site, member)
         self._plain = PlainPath(
@@ -150,7 +152,10 @@ class Ingest:
             if each.returned:
                 self._forwarder.connected(each.gateway)
         self._take(arrivals)
-        if len(self._queue) >= ROUND_BATCHES:
+        self.flush_if_full()
+
+    def flush_if_full(self) -> None:
+        if len(self._queue) >= ROUND_BATCHES or self._queued_bytes >= ROUND_BYTES:
             self.flush()
 
     def _take(self, arrivals: list[Arrival]) -> None:
@@ -159,12 +164,21 @@ class Ingest:
                 each.reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is stopping")
             return
         if arrivals and not self._queue:
-            asyncio.get_running_loop().call_later(LINGER_S, self.flush)
+            self._lingering = asyncio.get_running_loop().call_later(self._linger_s(), self.flush)
         self._queue += arrivals
+        for each in arrivals:
+            self._queued_bytes += len(each.body)
+
+    def _linger_s(self) -> float:
+        node = self._forwarder.node
+        gateways = sum(len(cell.gateways) for cell in self._site.newest.cells if node in cell.replicas)
+        return min(max(LINGER_S_A_GATEWAY * gateways, LINGER_S_MIN), LINGER_S_MAX)
 
     def flush(self) -> None:
         """Passes on what has been taken."""
-        queue, self._queue, at_s = self._queue, [], monotonic_s()
+        queue, self._queue, self._queued_bytes, at_s = self._queue, [], 0, monotonic_s()
+        if self._lingering:
+            self._lingering.cancel()
         self._quota.release_published()
         if not (queue := queue and self._plain.take(queue, at_s)):
             return
