@@ -181,7 +181,7 @@ def run_fleet(folder: Path, wire_name: str, share: str, shares: str) -> None:
         close_s, answers = timing.close_s(window), []
 
         def read_until(end_s: float, answers: list = answers) -> None:
-            while (left_s := end_s - time.time()) > 0 and len(answers) < len(gateways):
+            while (left_s := end_s - time.time()) > 0:
                 for descriptor, _ in poll.poll(0):
                     with contextlib.suppress(BlockingIOError, ssl.SSLWantReadError):
                         while data := sockets[descriptor].recv(1 << 14):
@@ -198,7 +198,6 @@ def run_fleet(folder: Path, wire_name: str, share: str, shares: str) -> None:
             for line, data in requests:
                 line.send(data)
         read_until(close_s + RECEIPTS_S)
-        time.sleep(max(close_s + RECEIPTS_S - time.time(), 0))
         stored = 0
         for source, data, at_s in answers:
             gateway, answer = wire.opened(source, data)
