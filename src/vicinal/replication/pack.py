@@ -13,6 +13,7 @@ from vicinal.core.arrays import Bools, Ints
 
 ID_BYTES = 8
 _ID = np.dtype(np.uint64)
+_new_hash = blake2b(digest_size=ID_BYTES).copy
 
 
 def split_ids(joined: bytes) -> list[bytes]:
@@ -22,9 +23,9 @@ def split_ids(joined: bytes) -> list[bytes]:
 
 def ids_of(bodies: Iterable[bytes]) -> bytes:
     """The ids of these reports, joined."""
-    fresh, ids = blake2b(digest_size=ID_BYTES).copy, []
+    ids = []
     for body in bodies:
-        hashed = fresh()
+        hashed = _new_hash()
         hashed.update(body)
         ids.append(hashed.digest())
     return b"".join(ids)

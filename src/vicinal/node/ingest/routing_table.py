@@ -200,9 +200,11 @@ class Routes:
         if batch.format < MENDING_FORMAT or batch.schedule is None:
             return False
         known, timing = max(batch.schedule, 1), self._site.settings.timing
+        if known >= self.schedule_to_know():
+            return False
         # Once an edit applies, a new mean's stamp can be that of an old one, up to an hour before it.
         reach = max(window, timing.window_at(min(timing.close_s(window) + HOUR_S, self._now_s())))
-        if known >= self.schedule_to_know() or not any(
+        if not any(
             each.first_window <= reach and max(each.number, each.moved_by) > known
             for each in self._changes[1].configurations
         ):
