@@ -11,6 +11,7 @@ from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
 from vicinal.gateway.uplink.replica_selection import HEDGE_S_MIN
 from vicinal.replication.interfaces import Intake
+from vicinal.replication.scheduling.watermark import Arrivals
 from vicinal.replication.store import StoredReport
 
 
@@ -245,5 +246,31 @@ def test_gateways_are_waited_for_while_their_reports_may_be_on_a_slow_link(place
             await asyncio.sleep(5)
         fleet.detours_s = dict.fromkeys(fleet.names[1:6], 2.9)
         assert (await fleet.watch(1))[1] == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("restarted", ["", "teller", "hearer"])
+def test_a_returning_gateway_is_named_to_each_peer_once_and_is_waited_for(restarted, monkeypatch):
+    named, tell = [], Arrivals.returning_since
+    monkeypatch.setattr(
+        Arrivals, "returning_since", lambda *given: named.extend(told := tell(*given)) or told
+    )
+
+    async def story(world, hearer, teller, _):
+        fleet = Fleet(world, 30)
+        fleet.silent = set(fleet.names[:10])
+        await asyncio.sleep(20)
+        for gateway in fleet.names[:3]:
+            window = TIMING.window_at(true_s()) + 1
+            await asyncio.sleep(TIMING.start_s(window) + 0.1 - true_s())
+            teller.replica.gatherer.arrivals.note_return([gateway])
+            await asyncio.sleep(TIMING.window_s)
+            assert gateway in hearer.replica.gatherer.arrivals.missing(window)
+            assert named.count(gateway) == 2
+            if host := {"teller": teller, "hearer": hearer}.get(restarted):
+                host.crash()
+                host.boot()
+                await asyncio.sleep(30)
 
     play(story)

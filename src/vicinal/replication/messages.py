@@ -26,6 +26,8 @@ class Hello(Message, frozen=True, tag="Hello"):
 
     node: str = ""
     process: str = ""
+    returns_known: tuple[str, int] = "", 0
+    """The `boot` and `returns` of a heartbeat whose `returning` need not be repeated. Level 3 skips it."""
 
 
 class Heartbeat(Message, frozen=True, tag="Standing"):
@@ -56,7 +58,7 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     informed: bool = False
     """`Arrivals.informed`"""
     returning: list[str] = []
-    """`Arrivals.returning`"""
+    """`Arrivals.returning_since`"""
     running_s: float = 0.0
     """Since this replica started."""
     gateways: tuple[float, int] | None = None
@@ -76,6 +78,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """What a token has added to `trusted_from`."""
     taking_s: float = 0.0
     """`Gatherer.taking_s`"""
+    returns: int = 0
+    """`Arrivals.returns`"""
 
 
 class AskToken(Message, frozen=True, tag="AskToken"):

@@ -83,12 +83,12 @@ class Peers:
             raise Unavailable(f"{self._config.node} and {peer} no longer share cell {self._config.cell}")
         return reply
 
-    async def greet(self, peer: str) -> Heartbeat:
+    async def greet(self, peer: str, returns_known: tuple[str, int] = ("", 0)) -> Heartbeat:
         """One heartbeat."""
         self._greeted_s[peer] = asked_s = monotonic_s()
         try:
             heartbeat = await self.ask(
-                peer, Hello(self._config.node, self._config.process), Heartbeat, REACHABLE_S
+                peer, Hello(self._config.node, self._config.process, returns_known), Heartbeat, REACHABLE_S
             )
             self._check_fit(peer, heartbeat)
         except Unavailable:

@@ -279,6 +279,7 @@ class Replica:
 
     def _heartbeat(self, hello: Hello) -> Heartbeat:
         clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure()
+        boot, returns = hello.returns_known
         return Heartbeat(
             wall_s=clock.wall_s(),
             newest_window=max([self.state.newest_window, *self.state.votes]),
@@ -297,7 +298,8 @@ class Replica:
             slow=self.pace.slow,
             published_window=self.state.newest_window,
             informed=self.gatherer.arrivals.informed,
-            returning=list(self.gatherer.arrivals.returning),
+            returning=self.gatherer.arrivals.returning_since(returns if boot == self.proposer.boot else 0),
+            returns=self.gatherer.arrivals.returns,
             running_s=at_s - self._started_s,
             gateways=clock.gateway_time(at_s),
             oldest_window=self.state.oldest_window,
@@ -412,14 +414,15 @@ class Replica:
     async def _greet(self, peer: str) -> None:
         quick_s = min(HEARTBEAT_S * math.sqrt(self.services.intake.cells), HEARTBEAT_S_MAX)
         while True:
-            asked_s = monotonic_s()
+            asked_s, returns_known = monotonic_s(), self.gatherer.arrivals.returns_known
             with suppress(Unavailable):
-                heartbeat = await self.peers.greet(peer)
+                heartbeat = await self.peers.greet(peer, returns_known.get(peer, ("", 0)))
                 newest = max([heartbeat.newest_window, self.state.newest_window, *self.state.votes])
                 self._outages.hear_majority(max(heartbeat.published_window, self.state.newest_window))
                 self._outages.hear_peer(peer, heartbeat.running_s)
                 self.losses.hear(peer, heartbeat)
                 self.gatherer.arrivals.note_return(heartbeat.returning, elsewhere=True)
+                returns_known[peer] = heartbeat.boot, heartbeat.returns
                 self._clock.hear_timeline(peer, heartbeat.timeline)
                 self._clock.hear_peer(
                     peer, heartbeat.wall_s, asked_s, monotonic_s(), heartbeat.witnessed_s, heartbeat.gateways

@@ -65,6 +65,12 @@ class Arrivals:
         self.expected = nobody
         self.returning: set[str] = set()
         """Silent gateways that have connected or sent a backlog here since the last close."""
+        self.returns = 0
+        """How many have ever been added to `returning`."""
+        self._returned: list[str] = []
+        """The same since the last close, in order."""
+        self.returns_known: dict[str, tuple[str, int]] = {}
+        """By peer: its boot, and how many of its `returns` it has told of. Each close begins a new one."""
         self._returning_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
         self._closed = -1
@@ -102,7 +108,19 @@ class Arrivals:
         """Notes that these gateways show signs of life, so that the next window waits for them."""
         heard = self._heard.get(self._closed, self._nobody)
         back = [gateway for gateway in gateways if gateway in self._roster and gateway not in heard]
-        (self._returning_elsewhere if elsewhere else self.returning).update(back)
+        if elsewhere:
+            self._returning_elsewhere.update(back)
+            return
+        for gateway in back:
+            if gateway not in self.returning:
+                self.returning.add(gateway)
+                self._returned.append(gateway)
+                self.returns += 1
+
+    def returning_since(self, known: int) -> list[str]:
+        """Those of `returning` that a peer lacks, if it knows so many `returns`."""
+        first = max(len(self._returned) - (self.returns - known), 0)
+        return list(filter(self.returning.__contains__, self._returned[first:]))
 
     def begin(self, window: int, roster: Set[str]) -> None:
         """Called at each window's close. `roster` has all the gateways that could report."""
@@ -115,7 +133,7 @@ class Arrivals:
         if back := self.returning | self._returning_elsewhere:
             self.expected = self.expected | back
         self._roster, self.returning, self._returning_elsewhere = roster, set(), set()
-        self._closed = window
+        self._closed, self._returned, self.returns_known = window, [], {}
         self._missing[window] = self.expected - self._heard.get(window, self._nobody)
         kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
         self.concluded.intersection_update(kept)
