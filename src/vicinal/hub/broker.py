@@ -132,7 +132,7 @@ class Session:
         """The packets that have been read, and are to be acknowledged with the next commit."""
         self._sealed: tuple[_Connection | None, list[int]] = None, []
         self._hangups = {_STATES: 0, _TICKS: 0}
-        self._most_owed = 0
+        self._most_owed = self._overflows = 0
         self.trouble = f"it has not reached the MQTT broker at {self._address} yet"
         """Why it hears nothing."""
 
@@ -261,13 +261,14 @@ class Session:
             )
         else:
             notices.withdraw(f"{self.name} ticks")
-        if (
-            now.is_proved
-            and stream.reached_s(now) < now.wall_s - BEHIND_S
-            and 0 < self._most_owed <= FEW_IN_FLIGHT
-        ):
+        is_behind = now.is_proved and stream.reached_s(now) < now.wall_s - BEHIND_S
+        has_overflowed, self._overflows = stream.ticks.overflows > self._overflows, stream.ticks.overflows
+        is_settled = now.awake_s > opened_s + TICKLESS_S
+        if is_settled and (is_behind or has_overflowed) and 0 < self._most_owed <= FEW_IN_FLIGHT:
             text = f"lets only {self._most_owed} messages be in flight by MQTT {connection.version.name}"
-            notices.tell(f"{self.name} flight", f"{start} {text}, so this hub is behind; raise that limit")
+            notices.tell(
+                f"{self.name} flight", f"{start} {text}, which holds this hub back; raise that limit"
+            )
 
     @property
     def has_unread(self) -> bool:

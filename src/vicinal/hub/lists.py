@@ -52,6 +52,7 @@ class Index:
         self.starts = self.sizes.cumsum() - self.sizes
         self.codes = np.fromiter(chain.from_iterable(each.kinds for each in rosters), np.uint8)
         self.mean_periods_s = np.concatenate([np.zeros(0, np.int32), *map(_mean_periods_s, rosters)])
+        self.has_means = bool(self.mean_periods_s.any())
         self.longest_periods_s = [int(periods_s(np.array(each.traits or [0])).max()) for each in rosters]
         """Those that the list states for each group, or zero."""
         devices = chain.from_iterable(each.sensors for each in rosters)

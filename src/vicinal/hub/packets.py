@@ -8,7 +8,8 @@ from collections.abc import Iterable
 import mqtt5
 
 KEEP_ALIVE_S = 10
-IN_FLIGHT_MAX = 65_535
+IN_FLIGHT_MAX = 60_000
+"""Not 65,535: that is the default and so is not sent, and Mosquitto then allows its own 20."""
 SESSION_S = 7 * 86_400
 QOS = mqtt5.QoS.AT_LEAST_ONCE
 _CONNACK, _PUBLISH, _SUBACK = 2, 3, 9

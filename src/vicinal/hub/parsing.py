@@ -85,7 +85,7 @@ class Input:
             counts["parsed_messages"] += 1
             self._account(place, message, parsed, outcome)
             rows += self._rows(place, parsed, now_s, outcome)
-            if self.settings.format not in _WITH_FRAMES and self._templates.learn(message, parsed) and left:
+            if self._learn(message, parsed) and left:
                 more, rest = self._templates.read([subjects[at] for at in left], now_s)
                 parts += [each._replace(message=np.array(left)[each.message]) for each in more]
                 left = [left[at] for at in rest]
@@ -103,6 +103,13 @@ class Input:
             problem = "it broke the parser; the hub's log has the cause"
         (parsed := Parsed()).cannot_read(problem)
         return parsed
+
+    def _learn(self, message: Message, parsed: Parsed) -> bool:
+        try:
+            return self.settings.format not in _WITH_FRAMES and self._templates.learn(message, parsed)
+        except Exception:  # As in `_parse`.
+            log.exception("no template can be made of a message on %r", message.topic[:80])
+            return False
 
     def _rows(self, place: int, parsed: Parsed, now_s: float, outcome: Outcome) -> list[Row]:
         keys, kinds, rows = self._lists.keys, self._lists.kinds.by_name, []

@@ -1,6 +1,6 @@
 """Readings as columns, and as the blocks in which they are stored and mirrored."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Self
 
 import msgspec
@@ -72,6 +72,14 @@ class Readings(NamedTuple):
     def at(self, chosen: Ints | Bools | slice) -> "Readings":
         return Readings(self.key[chosen], self.stamp[chosen], self.value[chosen])
 
+    def in_parts(self, size: int) -> Iterator["Readings"]:
+        """Cuts readings that are in order between sensors, after about so many."""
+        keys, start = self.key, 0
+        while start < len(keys):
+            end = int(keys.searchsorted(keys[min(start + size, len(keys)) - 1], "right"))
+            yield self.at(slice(start, end))
+            start = end
+
     def distinct(self, marks: Ints | None = None) -> tuple["Readings", Ints]:
         """Each once, in order of key, stamp and value, with the bits that any of its `marks` has."""
         order = self.key.argsort()
@@ -128,15 +136,11 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def packed(window: int, readings: Readings, stored_s: float = 0.0) -> list[Block]:
-    """Cuts readings that are in order into blocks, between sensors."""
-    keys, blocks, start = readings.key, [], 0
-    while start < len(keys):
-        high = keys.item(min(start + BLOCK_READINGS, len(keys)) - 1)
-        end = int(keys.searchsorted(high, "right"))
-        data = Block.of(window, readings.at(slice(start, end))).data
-        blocks.append(Block(window, data, keys.item(start), high, stored_s))
-        start = end
-    return blocks
+    """For readings in order."""
+    return [
+        Block(window, Block.of(window, each).data, each.key.item(0), each.key.item(-1), stored_s)
+        for each in readings.in_parts(BLOCK_READINGS)
+    ]
 
 
 def compressed(data: bytes) -> bytes:

@@ -55,6 +55,7 @@ class Hub:
         self._closed = "it is starting"
         """Why it is not running."""
         self._stopping, self._began_s = asyncio.Event(), time.monotonic()
+        self._fit_s = 0.0
         self._status = Batch(file.name, 0.0, [])
         self.pages: dict[bytes, Callable[[], tuple[int, str]]] = {
             b"/healthz": lambda: (HTTPStatus.OK, "ok\n"),
@@ -184,7 +185,9 @@ class Hub:
         core.unfit = next(iter(troubles), "it cannot reach the nodes" * is_cut_off)
         if time.monotonic() < self._began_s + SETTLING_S:
             return core.streams.needs()
-        if core.state.unfit and not core.unfit:
+        if core.unfit or not core.state.unfit:
+            self._fit_s = now.awake_s
+        elif now.awake_s > self._fit_s + SETTLING_S / 2:
             troubles.append(core.state.unfit)
         if core.twins and (why := core.lacks_cover(now, only_copies=True)):
             errors = "".join(f" ({each})" for each in running.mirror.errors.values())

@@ -34,6 +34,7 @@ DEAF_LAG_S = 1.5
 """A session that brings no ticks is taken to have read up to this long ago."""
 TICKLESS_S = 5.0
 """After so long without one, a broker is taken to pass on no ticks."""
+MARGIN_TICKS = 2
 GAPS = "times a broker may have dropped messages that no hub heard"
 NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
 _SPECIAL_TOPICS = "vicinal/marks/", "$vicinal/marks/", "$SYS/broker/connection/"
@@ -280,7 +281,10 @@ class Streams:
         passed = all(
             twin.has_passed(doubt.end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins
         )
-        if not (is_covered or passed or now.awake_s > doubt.until_s):
+        # A queue drops messages between ticks too, so the twin's must have been far from full.
+        around = doubt.start - MARGIN_TICKS, doubt.end + MARGIN_TICKS
+        is_heard = any(twin.covers(doubt.source, *around) for twin in twins) if doubt.loss else is_covered
+        if not (is_heard or passed or now.awake_s > doubt.until_s):
             return False
         if is_covered:
             for number in doubt.held:
@@ -290,7 +294,7 @@ class Streams:
         if doubt.loss:
             self._filing.tally.counts["broker_gaps"] += 1
             text = f"{doubt.source}, before {time_text(doubt.end * TICK_MS // 1000 + 1)}: {doubt.loss}"
-            if is_covered:
+            if is_heard:
                 self._notices.tell("gap", f"a twin heard what the broker left out for this hub. {text}")
             else:
                 self._filing.tally.losses.add(GAPS, text)

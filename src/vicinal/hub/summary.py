@@ -29,7 +29,8 @@ from vicinal.hub.ticks import TICK_MS
 REACH_MS = max(COPY_MS, TICK_MS)
 """How far from a reading its copy may be."""
 LEQ_SD_PER_SD = 2.0
-GROUPS_AT_ONCE = 128
+GROUPS_AT_ONCE, READINGS_AT_ONCE = 128, 1 << 16
+"""So that the arrays stay in the processor's cache."""
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -61,22 +62,27 @@ def reports_of(
     """
     rows = index.rows_in(groups)
     (local := np.zeros(len(index.keys), np.int32))[rows] = np.arange(len(rows))
-    possible = are_possible(readings.key, readings.value, index.kinds)
-    rejected = np.bincount(local[index.rows_of(readings.key[~possible])[0]], minlength=len(rows))
-    keys, own = _figures(index, window, readings if possible.all() else readings.at(possible), before, timing)
-    at, columns = local[index.rows_of(keys)[0]], []
-    for column, kind in zip(own, ("<u2", "<u4", "<f4", "<f4", "<f8", "?", "<u4"), strict=True):
-        columns.append(np.full(len(rows), np.nan if kind == "<f4" else 0, kind))
-        columns[-1][at] = column
-    figures = Figures._make(columns)
+    kinds = "<u2", "<u4", "<f4", "<f4", "<f4", "?", "<u4"
+    figures = Figures._make(
+        np.full(len(rows), np.nan if at in (2, 3) else 0, each) for at, each in enumerate(kinds)
+    )
+    rejected = np.zeros(len(rows), np.int32)
+    for some in readings.in_parts(READINGS_AT_ONCE):
+        if not (possible := are_possible(some.key, some.value, index.kinds)).all():
+            np.add.at(rejected, local[index.rows_of(some.key[~possible])[0]], 1)
+            some = some.at(possible)
+        keys, own = _figures(index, window, some, before, timing)
+        at = local[index.rows_of(keys)[0]]
+        for column, values in zip(figures, own, strict=True):
+            column[at] = values
     rejected = np.minimum(rejected, timing.readings - figures.counts).astype("<u2")
     reports: list[bytes] = []
     ends = np.r_[0, index.sizes[groups].cumsum()]
     for first in range(0, len(groups), GROUPS_AT_ONCE):
-        some = groups[first : first + GROUPS_AT_ONCE]
-        part = slice(ends[first], ends[first + len(some)])
+        chosen = groups[first : first + GROUPS_AT_ONCE]
+        part = slice(ends[first], ends[first + len(chosen)])
         cut = Figures._make(each[part] for each in figures)
-        reports += _encoded(index, some, window, cut, rejected[part], timing, site)
+        reports += _encoded(index, chosen, window, cut, rejected[part], timing, site)
     return reports
 
 
@@ -157,7 +163,7 @@ def _covers(
 
     A mean is filed in the last period that it covers. One that is anywhere else was taken for a sample.
     """
-    if not index.mean_periods_s.any():
+    if not index.has_means:
         return np.ones(len(keys), np.int64), np.zeros(len(keys), np.int64)
     period_s = index.mean_periods_s[index.rows_of(keys)[0]].astype(np.int64)
     end_ms = 1000 * (timing.start_s(window) + timing.period_s) + stamps
@@ -236,7 +242,7 @@ def _covariances(sds: Floats, owner: Ints, codes: Ints, groups: int) -> tuple[Fl
     """`Report.covariance` of each group, end to end, and their lengths. Any two errors correlate by half."""
     order = (triangle := owner * CODES + codes).argsort(kind="stable")
     starts, run = runs_of(triangle[order])
-    sds, lengths = sds[order], np.arange(len(order)) - starts[run] + 1
+    sds, lengths = sds[order].astype(np.float64), np.arange(len(order)) - starts[run] + 1
     ends = lengths.cumsum()
     entries = (
         sds.repeat(lengths)

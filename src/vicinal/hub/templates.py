@@ -138,8 +138,10 @@ class Templates:
         if device in self._lists.dating.names or not (kinds := sensors.kinds_at(device, 1e15)):
             return False
         sample = _Sample(self._parser, message, parsed, kinds, self._special)
-        template = sample.template()
-        self._credit -= sample.probes
+        try:
+            template = sample.template()
+        finally:
+            self._credit -= sample.probes
         subject = subject_of(message.topic, message.payload)
         found = template and template.read([subject], self._lists, message.received_s)
         if not (template and found and len(found[1])):
@@ -327,4 +329,4 @@ class _Sample:
 
 
 def _text(number: float) -> bytes:
-    return b"%d" % number if number.is_integer() and abs(number) < 1e19 else repr(number).encode()
+    return b"%d" % number if number % 1 == 0 and abs(number) < 1e19 else repr(number).encode()

@@ -92,6 +92,7 @@ class Ticks(Generic[T]):
         """By hub, its first tick since the stream was last broken."""
         self.messages = 0
         """How many have come since the last rise."""
+        self.overflows = 0
         self.is_subscribed = False
         self.spans: deque[tuple[int, int]] = deque(maxlen=SPANS_KEPT)
         """The latest runs of ticks in which it heard and dated everything."""
@@ -150,6 +151,7 @@ class Ticks(Generic[T]):
             each.awaited.discard(tick.publisher)
         if last and not follows:
             own.is_adrift, own.loss, self._heard = True, OVERFLOW, {}
+            self.overflows += 1
         elif not follows and tick.number > self._highest + 1:
             own.is_adrift = True
         self._heard.setdefault(tick.publisher.rpartition("/")[0], tick.number)
