@@ -132,6 +132,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The link port under a crowd](link-port.md)
 - [50,000 gateways that all reconnect](reconnections.md)
 - [Reports as datagrams](datagrams.md)
+- [Devices with no gateway, as the site and the nodes see them](groups.md)
 - [The cost of a report, from the socket to the block](report-cost.md)
 - [Sensor lists that are never read whole](sensor-lists.md)
 - [One worker for each core](workers.md)

@@ -28,7 +28,7 @@ b,g,d,pm25,50,5,{}
 def test_the_export_begins_with_the_window_that_holds_the_first_reading(tmp_path, monkeypatch, capsys):
     write(tmp_path, readings=f"time,sensor_id,value\n{START_S + 3},b,20\n")
     feeder = SimpleNamespace(
-        timing=Timing(), traits=SAMPLES, play=lambda *_: SimpleNamespace(datagrams=0, overdue=0)
+        timing=Timing(), traits=SAMPLES, play=lambda *_: SimpleNamespace(datagrams=0, overdue=0, refusals=[])
     )
     monkeypatch.setattr("vicinal.live.field.feeder.Feeder", lambda *_: feeder)
     monkeypatch.setattr("vicinal.live.signals.interrupt_on_termination", lambda: None)
@@ -55,7 +55,7 @@ def test_it_returns_only_once_the_late_data_is_published(tmp_path, monkeypatch, 
     client = SimpleNamespace(
         history_pages=lambda *_, **__: [history()], window=lambda start, **_: starts.append(start)
     )
-    fed = SimpleNamespace(datagrams=0, overdue=0)
+    fed = SimpleNamespace(datagrams=0, overdue=0, refusals=[])
     feeder = SimpleNamespace(timing=Timing(), traits=SAMPLES, play=lambda frames, _: list(frames) and fed)
     monkeypatch.setattr("vicinal.live.field.feeder.Feeder", lambda *_: feeder)
     monkeypatch.setattr("vicinal.live.signals.interrupt_on_termination", lambda: None)

@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
+from tests.hub.test_summary import report_of
 from tests.screening.town import Town
 from vicinal.alerts.state import Level, decode
 from vicinal.core.city import City
 from vicinal.core.grouping import grouped
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.layout import Layout
+from vicinal.core.report import decode_report
 from vicinal.core.timing import Timing
+from vicinal.replay.gateways import sent_reports
 from vicinal.replay.run import Replay
 from vicinal.results.capture import due_shares
 from vicinal.screening.screen import Screen
@@ -88,3 +91,16 @@ def test_the_share_on_time_falls_by_the_devices_that_are_overdue():
     heard = np.bincount(city.district[:600], ~country.never_heard) / np.bincount(city.district[:600])
     wanted = [heard[city.district_index[name]] for name, _ in on_time]
     assert list(on_time.values()) == pytest.approx(wanted) and min(wanted) < 0.8
+
+
+def test_a_replay_gives_part_filled_devices_the_errors_that_a_hub_would():
+    source = Country(Network(200, periods_s=(60,), hubs=True), minutes=5)
+    timing, roster = Timing(300, 30), source.city.roster(0)
+    [(frame, sent)] = sent_reports(source, timing, DEFAULT_KINDS, [0])
+    heard = np.where(frame.dropped, np.nan, frame.truth)[source.city.members[0]]
+    theirs, ours = (decode_report(each) for each in (report_of(roster, timing, heard), sent[0].body))
+    assert ours.covariance and (ours.counts, ours.means, ours.covariance) == (
+        theirs.counts,
+        theirs.means,
+        theirs.covariance,
+    )

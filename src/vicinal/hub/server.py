@@ -14,7 +14,7 @@ import msgspec
 
 from vicinal.aio import Background
 from vicinal.core.errors import InputError
-from vicinal.gateway.inputs import requests
+from vicinal.gateway.inputs import forms, requests
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.connections import Connections, listeners
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX
@@ -52,6 +52,11 @@ class Owner(Protocol):
 class _Endpoint(NamedTuple):
     source: str
     is_authorized: Callable[[bytes], bool]
+    """Takes the header."""
+    expected: str
+
+    def admits(self, authorization: bytes, query: bytes) -> bool:
+        return self.is_authorized(authorization) or requests.is_token(forms.token_in(query), self.expected)
 
 
 def _response(status: int, kind: bytes, body: bytes) -> bytes:
@@ -117,18 +122,19 @@ class _Caller(asyncio.Protocol):
         self._headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
-        self._room, self._path = HEAD_BYTES_MAX + 2 * MESSAGE_BYTES_MAX, self._url.partition(b"?")[0]
+        self._room = HEAD_BYTES_MAX + 2 * MESSAGE_BYTES_MAX
+        self._path, _, self._query = self._url.partition(b"?")
         self._endpoint = endpoint = self._endpoints.get(self._path)
         if not endpoint:
             if self._path not in self._owner.pages:
                 self._refuse(HTTPStatus.NOT_FOUND, "post readings to /v1/readings, if inputs.toml has [http]")
-        elif not endpoint.is_authorized(self._headers.get(b"authorization", b"")):
+        elif not endpoint.admits(self._headers.get(b"authorization", b""), self._query):
             self._owner.tally.add(
                 "unauthorized", str((self._transport.get_extra_info("peername") or [""])[0])
             )
             self._refuse(HTTPStatus.UNAUTHORIZED, requests.NO_TOKEN)
-        elif self._parser.get_method() != b"POST":
-            self._refuse(HTTPStatus.METHOD_NOT_ALLOWED, "send readings by POST")
+        elif (method := self._parser.get_method()) != b"POST" and not (method == b"GET" and self._query):
+            self._refuse(HTTPStatus.METHOD_NOT_ALLOWED, "send readings by POST, or in the query of a GET")
         elif b"expect" in self._headers and not self._answers:
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
@@ -145,10 +151,7 @@ class _Caller(asyncio.Protocol):
             return
         if not self._endpoint:
             status, text = self._owner.pages[self._path]()
-            whole = _response(status, _TEXT, body := text.encode(errors="replace"))
-            self._answers.append(
-                [whole.removesuffix(body) if self._parser.get_method() == b"HEAD" else whole]
-            )
+            self._answers.append([self._fitted(_response(status, _TEXT, text.encode(errors="replace")))])
             self._is_ending = not self._parser.should_keep_alive()
             self._flush()
             return
@@ -156,6 +159,9 @@ class _Caller(asyncio.Protocol):
         try:
             if encoding := self._headers.get(b"content-encoding"):
                 body = requests.inflated(body, encoding.decode("latin-1"))
+            if not body.startswith((b"{", b"[")):
+                kind = self._headers.get(b"content-type", b"").decode("latin-1")
+                body = forms.payload_of(self._query, kind, body)
         except InputError as error:
             self._lose(HTTPStatus.BAD_REQUEST, str(error))
         except requests.TooLarge:
@@ -183,8 +189,16 @@ class _Caller(asyncio.Protocol):
     def _refuse(self, status: int, problem: str) -> None:
         if not self._is_ending:
             self._is_ending, self._is_refused = True, True
-            self._answers.append([_answer(status, 0, problem)])
+            self._answers.append([self._fitted(_answer(status, 0, problem))])
             self._flush()
+
+    def _fitted(self, response: bytes) -> bytes:
+        """The answer to HEAD has no body."""
+        return (
+            b"".join(response.partition(b"\r\n\r\n")[:2])
+            if self._parser.get_method() == b"HEAD"
+            else response
+        )
 
     def _flush(self) -> None:
         answers, transport = self._answers, self._transport
@@ -208,7 +222,7 @@ def _endpoints(inputs: Inputs) -> dict[bytes, _Endpoint]:
     def endpoint(source: str, settings: PostSettings) -> _Endpoint:
         expected = requests.expected_proof(settings)
         check = lru_cache(256)(lambda header: requests.is_authorized(header.decode("latin-1"), expected))
-        return _Endpoint(heading("http", source), check)
+        return _Endpoint(heading("http", source), check, expected)
 
     sources = inputs.all_of(PostSettings).items()
     return {f"/v1/readings/{name}".rstrip("/").encode(): endpoint(name, each) for name, each in sources}

@@ -16,6 +16,7 @@ from vicinal.live.supervisor import Job, Supervisor
 from vicinal.site import paths
 from vicinal.site.auth.tls import client_context
 from vicinal.site.files import write_atomic
+from vicinal.site.settings import authority
 from vicinal.site.site import Site
 
 LISTING = "pids.json"
@@ -99,19 +100,19 @@ class Deployment:
     def hub_data(self, hub: str) -> Path:
         return self.data / paths.HUBS / hub
 
-    def start_hub(self, hub: str, cores: Sequence[int] = ()) -> None:
+    def start_hub(self, hub: str, bundle: Path | None = None) -> None:
         """The methods that restart, kill, pause and resume a node take a hub's name too."""
         arguments = (
             "-m",
             "vicinal",
             "hub",
-            str(self.site.path),
+            str(bundle or self.site.path),
             "--id",
             hub,
             "--data",
             str(self.hub_data(hub)),
         )
-        self._start([Job(hub, "vicinal.live.supervisor:run_python", arguments, str(self.log(hub)), cores)])
+        self._start([Job(hub, "vicinal.live.supervisor:run_python", arguments, str(self.log(hub)))])
 
     def restart_node(self, node: str) -> None:
         """Starts a node as it was last started, killing it first if it is running."""
@@ -191,7 +192,10 @@ class Deployment:
         return self.passes(node, "/readyz")
 
     def passes(self, node: str, probe: str) -> bool:
-        url = self.site.reader_urls()[self.site.settings.nodes.index(self.site.node(node))]
+        """For a node, or a hub that has no certificate for devices."""
+        settings = self.site.settings
+        urls = dict(zip((each.name for each in settings.nodes), self.site.reader_urls(), strict=True))
+        url = (urls | {hub.name: f"http://{authority(hub.host, hub.port)}" for hub in settings.hubs})[node]
         secure = urllib.request.HTTPSHandler(context=client_context(self.site.path))
         try:
             urllib.request.build_opener(urllib.request.ProxyHandler({}), secure).open(

@@ -1,4 +1,4 @@
-"""The gateways of a replay: the production `Aggregator`, here or in worker processes."""
+"""The gateways and hubs of a replay: their production code, here or in worker processes."""
 
 import math
 import multiprocessing
@@ -13,6 +13,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import VicinalError
+from vicinal.core.groups import is_group
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
@@ -22,6 +23,7 @@ from vicinal.gateway.windowing.means import MeanSensors
 from vicinal.gateway.windowing.sheet import Sheet, complete_rows
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
+from vicinal.replay.hubs import HubSummary
 
 
 class SentReport(NamedTuple):
@@ -37,6 +39,11 @@ class GatewayGroup:
     """Some gateways, which keep what they have learned from window to window."""
 
     def __init__(self, rosters: dict[int, Roster], timing: Timing, kind_table: Kinds) -> None:
+        self._on_hubs = {
+            gateway: HubSummary(roster, timing, kind_table)
+            for gateway, roster in rosters.items()
+            if is_group(roster.gateway)
+        }
         self._aggregators = {
             gateway: Aggregator(roster, timing, kind_table) for gateway, roster in rosters.items()
         }
@@ -65,6 +72,8 @@ class GatewayGroup:
             self._closed[gateway], close_s = window, (window + 1) * self._window_s
             arrivals.note(np.flatnonzero((readings == readings).any(axis=1)), close_s, close_s, close_s)
             arrivals.close(window, readings, close_s)
+        if gateway in self._on_hubs and not tallied and not np.isnan(readings).all():
+            return self._on_hubs[gateway].report(window, readings)
         readings, periods_s = self._means[gateway].spread(window, readings)
         body = aggregator.close(window, readings, periods_s=periods_s)
         if body and tallied:

@@ -1,6 +1,7 @@
 """`vicinal chaos`"""
 
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -9,6 +10,14 @@ import typer
 
 def command(
     gateways: Annotated[int, typer.Option(min=8, max=1000, help="With 50 sensors each.")] = 40,
+    devices: Annotated[
+        int | None,
+        typer.Option(min=200, max=250_000, help="In place of a city, a country whose hubs fail too."),
+    ] = None,
+    broker: Annotated[
+        str,
+        typer.Option(metavar="URL", help="For --devices: mqtt://HOST:PORT, in place of its own Mosquitto."),
+    ] = "",
     minutes: Annotated[float, typer.Option(min=0, max=120, help="About three faults fit in each.")] = 10,
     seed: Annotated[int, typer.Option(min=0, help="Picks the city, its outages and the faults.")] = 0,
     reads: Annotated[int, typer.Option(min=1, max=2000, help="Recorded reads a second.")] = 40,
@@ -51,19 +60,21 @@ def command(
 
     import msgspec
 
+    from vicinal.core.errors import InputError
     from vicinal.live.signals import interrupt_on_termination
     from vicinal.testing.chaos.cluster import NODE_COMMAND
+    from vicinal.testing.chaos.hubs import run as hubs
     from vicinal.testing.chaos.run import Trial, run
 
     interrupt_on_termination()
     starter = shlex.split(node_command) if node_command else NODE_COMMAND
-    old = shlex.split(upgrade_from)
+    old = tuple(shlex.split(upgrade_from))
     trial = Trial(
         gateways,
         minutes,
         seed,
         reads,
-        fault or (),
+        () if devices else fault or (),
         window,
         history,
         starter,
@@ -76,7 +87,17 @@ def command(
         archive,
         mixed,
     )
+    if trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells) if devices else broker:
+        raise InputError(
+            "--devices goes only with --minutes, --seed, --fault, --window, --cells and --broker"
+        )
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
-        verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))
+        folder, say = (keep or Path(scratch)).absolute(), partial(print, file=sys.stderr)
+        if devices:
+            verdict = hubs.run(
+                hubs.Trial(devices, minutes, seed, fault or (), window, cells, broker), folder, say
+            )
+        else:
+            verdict = run(trial, folder, say)
     print(msgspec.json.encode(verdict).decode() if as_json else verdict.describe())
     raise typer.Exit(verdict.exit_code)

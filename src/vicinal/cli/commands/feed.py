@@ -10,10 +10,10 @@ RESULTS = "results.parquet"
 
 
 def command(
-    site: Annotated[Path, typer.Argument(help="A site whose gateways run on this machine.")],
+    site: Annotated[Path, typer.Argument(help="A site whose gateways or hubs run on this machine.")],
     recording: Annotated[Path, typer.Argument(metavar="DIR", help="A recording of the same sensors.")],
 ) -> None:
-    """Play a recording to the gateways in real time, shifted to start now, outages included."""
+    """Play a recording to the gateways or hubs in real time, shifted to start now, outages included."""
     from vicinal.client.client import Client
     from vicinal.core.errors import VicinalError
     from vicinal.live.field.arrivals import Arrivals
@@ -37,6 +37,8 @@ def command(
     arrivals = Arrivals(source.city, source.kinds, feeder.timing, outages, source.end_s + shift_s)
     fed = feeder.play(arrivals.watch(frames), outages)
     print(f"Sent {fed.datagrams:,} datagrams.")
+    for refusal in fed.refusals:
+        print(f"A hub did not take a message: {refusal}")
     if fed.overdue:
         print(f"This machine fell behind: {fed.overdue:,} of them left after their window had closed.")
     try:

@@ -12,6 +12,7 @@ from vicinal.aio import Background
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.connections import Connections, listeners
+from vicinal.gateway.inputs.forms import payload_of, token_in
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.requests import (
@@ -23,6 +24,7 @@ from vicinal.gateway.inputs.requests import (
     expected_proof,
     inflated,
     is_authorized,
+    is_token,
     tls_context,
 )
 from vicinal.gateway.inputs.settings import HttpSettings, PostSettings
@@ -48,13 +50,20 @@ class _Endpoint:
             self._beats_s = [*self._beats_s[1:], elapsed_s()]
 
     async def take(self, request: web.Request) -> web.Response:
-        if not is_authorized(request.headers.get("Authorization"), self._expected):
+        headers, query = request.headers, request.raw_path.partition("?")[2].encode(errors="surrogateescape")
+        if request.method == "GET" and not query:
+            raise web.HTTPMethodNotAllowed("GET", ["POST"])
+        if not (
+            is_authorized(headers.get("Authorization"), self._expected)
+            or is_token(token_in(query), self._expected)
+        ):
             self._receiver.core.tally.add("unauthorized", request.remote or "")
             return _refusal(401, NO_TOKEN, {"WWW-Authenticate": "Bearer"})
         began_s = elapsed_s()
         waited = self._withholds or began_s - self._beats_s[0] > AGE_S_MAX + 2 * BEAT_S
         try:
-            body = inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
+            body = inflated(await request.read(), headers.get("Content-Encoding", "identity"))
+            body = payload_of(query, headers.get("Content-Type", ""), body)
         except InputError as error:
             return self._unreadable(400, str(error))
         except (web.HTTPRequestEntityTooLarge, TooLarge):
@@ -123,7 +132,8 @@ async def serving(
         tls = RenewingContext(files, partial(tls_context, settings.cert_file, settings.key_file), complain)
     app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
     for name, endpoint in endpoints.items():
-        app.router.add_post(f"/v1/readings/{name}".rstrip("/"), endpoint.take)
+        for method in "POST", "GET":
+            app.router.add_route(method, f"/v1/readings/{name}".rstrip("/"), endpoint.take)
     # Otherwise even a refused body is inflated, whatever its size.
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
     await runner.setup()

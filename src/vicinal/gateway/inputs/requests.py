@@ -1,8 +1,10 @@
 """What a device's HTTP request means, for the servers of gateways and of hubs alike. No I/O but secrets'."""
 
+import base64
 import hmac
 import ssl
 import zlib
+from contextlib import suppress
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX
@@ -11,7 +13,7 @@ from vicinal.site.auth.bearer import bearer_proof, token_proof
 
 PROBLEMS_SHOWN = 10
 RETRY_AFTER_S = 5
-NO_TOKEN = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
+NO_TOKEN = "send the token of inputs.toml as `Authorization: Bearer TOKEN`, or as a Basic password"
 TOO_LARGE = f"a message has {MESSAGE_BYTES_MAX:,} bytes at most; split it"
 
 
@@ -24,7 +26,16 @@ def expected_proof(settings: PostSettings) -> str:
 
 
 def is_authorized(authorization: str | None, expected: str) -> bool:
+    """A Basic password is a token too, under any user name."""
+    scheme, _, encoded = (authorization or "").partition(" ")
+    if scheme.lower() == "basic":
+        with suppress(ValueError):
+            return is_token(base64.b64decode(encoded).decode().partition(":")[2], expected)
     return hmac.compare_digest(bearer_proof(authorization), expected)
+
+
+def is_token(text: str, expected: str) -> bool:
+    return hmac.compare_digest(token_proof(text.strip()), expected)
 
 
 def inflated(body: bytes, encoding: str) -> bytes:

@@ -1,10 +1,11 @@
-"""Plays readings to gateways on this machine as radio datagrams, in real time."""
+"""Plays readings to gateways on this machine as radio datagrams, and to hubs, in real time."""
 
 import itertools
 import socket
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 
 import msgspec
@@ -13,10 +14,12 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.groups import is_group
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.traits import ReadingType, Traits, mean_periods_s
 from vicinal.gateway import control, datagram
+from vicinal.live.field.hub_feed import HubFeed
 from vicinal.live.schedule import Agenda
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
@@ -40,6 +43,8 @@ class Fed(msgspec.Struct):
     overdue: int = 0
     """Datagrams that left after their window had closed, because this machine fell behind."""
     lag_s_max: float = 0.0
+    refusals: list[str] = []
+    """The first few of the hubs."""
 
 
 class Feeder:
@@ -53,15 +58,24 @@ class Feeder:
         self.fed = Fed()
         self._city = city
         self._data_dir = data_dir
-        self._names, self._addresses = list[tuple[str, ...]](), []
+        self._names, self._addresses = list[tuple[str, ...]](), dict[int, tuple[str, int]]()
+        self._hubs = HubFeed(site_path) if any(map(is_group, city.gateway_ids)) else None
         self.traits = np.zeros(len(city), np.uint32)
         """As the site has them."""
         for gateway in range(len(city.gateway_ids)):
+            if self._hubs and is_group(city.gateway_ids[gateway]):
+                members = city.members[gateway]
+                names, self.traits[members] = self._hubs.listed(city, members.tolist(), kinds)
+                self._names.append(names)
+                continue
             file = GatewayFile.load(site_path, city.gateway_ids[gateway], settings)
             self._names.append(_names(city.roster(gateway), kinds, file))
             traits = dict(zip(file.roster.names(file.kind_table), file.roster.traits, strict=False))
             self.traits[city.members[gateway]] = [traits.get(name, 0) for name in self._names[-1]]
-            self._addresses.append((LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host, file.udp_port))
+            self._addresses[gateway] = (
+                LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host,
+                file.udp_port,
+            )
         self._means = np.flatnonzero(mean_periods_s(self.traits))
         self._order = np.concatenate(city.members)
         self._bounds = [0, *itertools.accumulate(map(len, self._names))]
@@ -74,7 +88,7 @@ class Feeder:
         for outage in outages:
             self._plan_hold(outage)
         close_s = 0
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as self._socket:
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as self._socket, self._hubs or nullcontext():
             try:
                 for frame in frames:
                     self._plan_window(frame, delivery.reach_s(frame))
@@ -86,6 +100,7 @@ class Feeder:
             finally:
                 for gateway in +self._holds:
                     control.resume(self._data_dir(gateway))
+        self.fed.refusals = self._hubs.refusals if self._hubs else []
         return self.fed
 
     def _plan_hold(self, outage: Outage) -> None:
@@ -118,10 +133,11 @@ class Feeder:
         sensors, slots = np.nonzero(delayed)
         for sensor, ready_s in set(zip(sensors.tolist(), reach_s[sensors, slots].tolist(), strict=True)):
             values = np.where(reach_s[sensor] <= ready_s, frame.truth[sensor], np.float32(np.nan))
-            gateway, name = self._city.gateway[sensor], self._name_of(sensor)
-            data = datagram.encode([name], start_s, values[None], self.timing.period_s, simulated=True)
+            gateway, name = self._city.gateway.item(sensor), self._name_of(sensor)
             gap_s = BACKLOG_GAP_S * max(0, self.timing.window_at(ready_s) - frame.window - 1)
-            self._agenda.add(ready_s + gap_s, self._socket.sendto, data, self._addresses[gateway])
+            self._agenda.add(
+                ready_s + gap_s, self._send, gateway, [name], start_s, values[None], self.timing.period_s
+            )
             self.fed.datagrams += 1
 
     def _name_of(self, sensor: int) -> str:
@@ -132,17 +148,25 @@ class Feeder:
         """Plans to send a mean as that of the last whole period, since the shift misaligns its own."""
         period_s, reading_type, _ = Traits.unpacked(self.traits.item(sensor))
         periods = (taken_s + self.timing.period_s) // period_s - (reading_type is ReadingType.MEAN_START)
-        data = datagram.encode([self._name_of(sensor)], periods * period_s, [value], simulated=True)
-        self._agenda.add(ready_s, self._socket.sendto, data, self._addresses[self._city.gateway[sensor]])
+        gateway, name = self._city.gateway.item(sensor), self._name_of(sensor)
+        self._agenda.add(ready_s, self._send, gateway, [name], periods * period_s, np.array([value]))
         self.fed.datagrams += 1
+
+    def _send(
+        self, gateway: int, names: Sequence[str], time_s: int, values: Floats, period_s: int = 1
+    ) -> None:
+        if self._hubs and gateway not in self._addresses:
+            self._hubs.send(names, time_s, values.reshape(len(names), -1), period_s)
+        else:
+            data = datagram.encode(names, time_s, values, period_s, simulated=True)
+            self._socket.sendto(data, self._addresses[gateway])
 
     def _send_instant(self, due_s: float, time_s: int, gateways: list[int], values: Floats) -> None:
         bounds = self._bounds
         for gateway in gateways:
             names, own = self._names[gateway], values[bounds[gateway] : bounds[gateway + 1]]
             for part in (slice(at, at + SENSORS_AT_ONCE) for at in range(0, len(names), SENSORS_AT_ONCE)):
-                data = datagram.encode(names[part], time_s, own[part], simulated=True)
-                self._socket.sendto(data, self._addresses[gateway])
+                self._send(gateway, names[part], time_s, own[part])
         now_s = time.time()
         self.fed.datagrams += len(gateways)
         self.fed.overdue += len(gateways) * (now_s > self.timing.close_s(self.timing.window_at(time_s)))

@@ -19,6 +19,8 @@ class Promise(StrEnum):
     WELL_FORMED = "an answer is well formed"
     NEWEST = "the newest window never goes back, and none vanishes"
     ONCE = "nothing counts twice"
+    COUNTS_ONCE = "every confirmed reading of a device counts once, in a window that fits its time"
+    TAKEN = "a listed device's message is confirmed"
     DEADLINE = "every window is readable within 15 s"
     REFUSES = "a node without a majority refuses"
     SERVES = "live nodes refuse reads for at most 5 s when a zone or a node is lost"
