@@ -184,7 +184,7 @@ def csv_of_two_pages(rig, version, monkeypatch=None):
             raise Unavailable("no majority")
         return await pages.page(node, query)
 
-    rig.publish([W, W + 400])
+    rig.publish([W, W + pages.LONG_PAGE + 40])
     if monkeypatch:
         monkeypatch.setattr(history, "page", page)
     with socket.create_connection(("127.0.0.1", urlsplit(rig.url("n1")).port), 60) as connection:

@@ -19,7 +19,8 @@ async def main(link: socket.socket, site_path: str, data_dir: str, reads_archive
     start_logging("heavy reads")
     catalog = Catalog(Site.open(site_path, Path(data_dir)), Path(data_dir), bool(reads_archive))
     with suppress(VicinalError, OSError):  # A job that needs them will meet that again, and report it.
-        _load_sensors(catalog)
+        if not reads_archive:  # No reader is waiting for one that does, or it waits for the store anyway.
+            _load_sensors(catalog)
 
     def work(job: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
         catalog.site.extend(catalog.site.unread())

@@ -50,7 +50,7 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return (window + 1) * self.window_s
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=10_000)
 def time_text(time_s: float) -> str:
     """A Unix time in RFC 3339, to the second."""
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time_s))

@@ -110,14 +110,13 @@ class SensorRows(Rows):
 
     @staticmethod
     def joined(parts: "Sequence[SensorRows]") -> "SensorRows":
-        """The rows of all, end to end. Each part has as many, and the same limits."""
+        """The rows of all, end to end. Each part has the same limits."""
         columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
         if any(part.likely_curves is not None for part in parts):
             columns["likely_curves"] = np.concatenate([part.likely().curves for part in parts])
         first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])], dtype=np.int32)
-        return replace(
-            parts[0], **columns | {"shape": columns["shape"] + first_curves.repeat(len(parts[0].mean))}
-        )
+        shape = columns["shape"] + first_curves.repeat([len(part.mean) for part in parts])
+        return replace(parts[0], **columns | {"shape": shape})
 
     def take(self, rows: Ints) -> "SensorRows":
         return replace(self, **{name: getattr(self, name)[rows] for name in SENSOR_COLUMNS})

@@ -302,6 +302,14 @@ class PackedSensors:
         """Those that differ from what was read."""
         return list(self._overlays)
 
+    def differing(self, view: View) -> Ints:
+        """The rows at which the view may differ from what was read."""
+        return _unpack_lists(self._overlays[view][0])[0] if view in self._overlays else np.zeros(0, np.intp)
+
+    def column(self, name: str) -> Any:
+        """One of `SENSOR_COLUMNS`, as read."""
+        return unpack(self._columns[name])
+
     def parts(self) -> Parts | None:
         return Parts(**_unpack_fields(self._parts)) if self._parts else None
 

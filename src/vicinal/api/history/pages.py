@@ -12,9 +12,10 @@ from zoneinfo import ZoneInfo
 
 from vicinal.api.history.gaps import readable
 from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
-from vicinal.api.query.requests import Series
+from vicinal.api.query.requests import LongSeries, Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import Subject
 from vicinal.api.rows import joined
@@ -31,11 +32,17 @@ from vicinal.results.periods import (
     windows_of,
 )
 from vicinal.results.selection import Selection
+from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
+from vicinal.schema.csv import csv_rows
 from vicinal.schema.errors import Unconfirmed
 
 PAGE = {"window": 360, "hour": 744, "day": 31, "month": 12, "year": 1}
 PAGE_PIECES = 15_000
 """Ids times windows, or times hours, that a page covers. A page has at least one period."""
+LONG_PAGE = 9000
+"""A page of a few sensors may have so many, if they are in tiles. It is a day of 25 hours."""
+ARROW_IDS = 16
+"""With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
 BATCH_HOURS = 75_000
 """Ids times hours that are summed at once. Only a page of one long period has more."""
 SEARCH_S = 5.0
@@ -111,6 +118,8 @@ async def _first_periods(node: ReadNode, query: Query) -> tuple[bytes, int | Non
     subject, step, start_s = query.subject, query.step, query.start_s
     if start_s >= query.end_s:
         return b"", None
+    if found := await _long_series(node, query):
+        return found
     step_s = STEP_S.get(step, node.site.settings.timing.window_s)
     length = min(PAGE[step], max(PAGE_PIECES // (len(subject.ids) * STEP_S.get(step, HOUR_S) // HOUR_S), 1))
     if query.end_s - start_s > length * step_s:
@@ -127,6 +136,31 @@ async def _first_periods(node: ReadNode, query: Query) -> tuple[bytes, int | Non
 
     runs = [list(run) for whole, run in itertools.groupby(chosen, is_whole) if whole]
     return (b"".join if query.arrow else joined)([await read(node, subject, run) for run in runs]), rest_s
+
+
+async def _long_series(node: ReadNode, query: Query) -> tuple[bytes, int | None] | None:
+    """`_first_periods` with one question, for a few sensors of one cell."""
+    subject, timing = query.subject, node.site.timing
+    few = subject.scope == "sensor" and len(subject.ids) * SPAN <= PAGE_PIECES
+    if not (few and query.step == "window" and node.site.level >= 4) or query.gaps.ranges:
+        return None
+    first, end = (
+        timing.window_at(query.start_s),
+        math.ceil(min(query.end_s, query.published_s) / timing.window_s),
+    )
+    cells = [
+        each
+        for each in node.catalog.cells_over(first, min(end, first + LONG_PAGE))
+        if each[0] in subject.homes
+    ]
+    if not cells or any(start == cells[0][1] for _, start, _ in cells[1:]):
+        return None
+    (cell, start, stop), ids = cells[0], tuple(subject.homes[cells[0][0]].values())
+    request = LongSeries(start, stop, "sensor", ids, subject.selection, query.raw, query.arrow)
+    least = min(end, first + PAGE["window"])  # No page is shorter for being read this way.
+    if stop < least or not (found := await node.reads.ask(cell, request)) or found[1] < least:
+        return None
+    return found[0], timing.start_s(found[1]) if found[1] < end else None
 
 
 async def check_confirmable(node: ReadNode, query: Query) -> None:
@@ -228,12 +262,20 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float
 
 async def _windows(query: Query, node: ReadNode, subject: Subject, chosen: list[Period]) -> bytes:
     whole = windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
-    fragments: list[tuple[int, bytes]] = []
+    fragments, arrow = list[tuple[int, bytes]](), query.arrow and len(subject.ids) >= ARROW_IDS
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):
-            request = Series(first, end, subject.scope, ids, subject.selection, query.raw, query.arrow)
+            request = Series(first, end, subject.scope, ids, subject.selection, query.raw, arrow)
             fragments += (await node.reads.ask(cell, request)).items()
-    return (b"".join if query.arrow else joined)([rows for _, rows in sorted(fragments, key=itemgetter(0))])
+    rows = (b"".join if arrow else joined)([rows for _, rows in sorted(fragments, key=itemgetter(0))])
+    if rows and query.arrow and not arrow:
+        return await node.workers.run(converted, rows, "arrow", subject.selection.likely)
+    return rows
+
+
+def converted(_: Catalog, rows: bytes, form: str, likely: bool, from_arrow: bool = False) -> bytes:
+    table = (table_of_fragment if from_arrow else table_of_json)(rows, likely)
+    return (arrow_fragment if form == "arrow" else csv_rows)(table)
 
 
 async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period], zone: tzinfo = UTC) -> bytes:

@@ -1,17 +1,18 @@
 """Reads a few rows from each of many stored blocks. Runs in a worker."""
 
 import itertools
-from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
 
+from vicinal.api.history import tiles
 from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.rollups.cache import SERIES, Cache, Key
+from vicinal.archive import manifest
 from vicinal.archive.span import ArchivedSpan
-from vicinal.archive.tables.series import SensorSeries
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
 from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
@@ -64,13 +65,27 @@ def scan(
     with_means: bool = False,
 ) -> Iterator[Run]:
     """`windows` must be in order, but the runs need not be. Windows that have no block are left out."""
-    left = dict.fromkeys(windows)
     if scope == "sensor" and windows:
+        wanted = set(windows)
         for held in catalog.blocks(cell).held(windows[0], windows[-1] + 1):
-            for run in _by_sensor(catalog, cell, view, held, left, choose, with_means):
-                left = {window: None for window in left if window not in run.serials}
-                yield run
-    blocks = _blocks(catalog, cell, scope, view, list(left))
+            left = {window: serial for window, serial in held.span.serials().items() if window in wanted}
+            wanted -= left.keys()
+            if held.evicted and not held.evicted.pointer.expired and not all(map(held.is_on_disk, left)):
+                with locating(min(left)):
+                    archived = catalog.blocks(cell).open(held.evicted)
+                    runs = _from_archive(catalog, cell, view, archived, left, choose, with_means)
+            else:
+                runs = from_tiles(catalog, cell, view, held, left, choose, with_means)
+            wanted |= left.keys()
+            yield from runs
+        windows = sorted(wanted)
+    yield from from_blocks(catalog, cell, scope, view, windows, choose)
+
+
+def from_blocks(
+    catalog: Catalog, cell: str, scope: str, view: View, windows: list[int], choose: Callable[[Index], Ints]
+) -> Iterator[Run]:
+    blocks = _blocks(catalog, cell, scope, view, windows)
     for (name, _), alike in itertools.groupby(blocks, lambda block: (block.configuration, block.rows.limits)):
         index, serials = catalog.index(cell, name), dict[int, int]()
         means = list[PeriodMeans]()
@@ -91,50 +106,78 @@ def is_by_sensor(catalog: Catalog, cell: str, window: int) -> bool:
     )
 
 
-def _by_sensor(
+def from_tiles(
     catalog: Catalog,
     cell: str,
     view: View,
     held: Held,
-    windows: Collection[int],
+    left: dict[int, int],
+    choose: Callable[[Index], Ints],
+    with_means: bool = False,
+) -> list[Run]:
+    """What the cache has of these windows of a span, at these serials. It takes them out of `left`."""
+    cache, found = Cache(catalog, cell), list[Run]()
+
+    def take(file: tiles.Tiles) -> None:
+        for part in file.parts:
+            at, serials = _matching(part, left, with_means)
+            if not serials:
+                continue
+            rows = choose(index := catalog.index(cell, part.configuration))
+            if picked := file.rows(part, rows, at, view):
+                found.append(Run(part.configuration, index, rows, serials, picked))
+                _take_out(left, serials)
+
+    for key in cache.tiles_of(held.span.number, held.span.digest):
+        if len(left) > FEW_WINDOWS:
+            cache.with_tiles(key, take)
+        if len(left) <= FEW_WINDOWS:
+            break
+    return found
+
+
+def _from_archive(
+    catalog: Catalog,
+    cell: str,
+    view: View,
+    archived: ArchivedSpan,
+    left: dict[int, int],
     choose: Callable[[Index], Ints],
     with_means: bool,
 ) -> list[Run]:
-    """What the cache or the archive has of these windows of a span, at the serials that the replica has."""
-    wanted = {window: serial for window, serial in held.span.serials().items() if window in windows}
+    """As `from_tiles`."""
+    found, series = [], archived.series
+    for number, part in enumerate(series.parts):
+        at, serials = _matching(part, left, with_means)
+        if serials:
+            rows = choose(index := catalog.index(cell, part.configuration))
+            columns = series.pick(number, rows)
+            if view in part.views:
+                archived.overlay(number, rows, view, columns)
+            picked = series.rows_of(number, columns, np.arange(len(part.windows))[at])
+            found.append(Run(part.configuration, index, rows, serials, picked))
+            _take_out(left, serials)
+    return found
 
-    def runs(series: SensorSeries, archived: ArchivedSpan | None = None) -> list[Run]:
-        found = []
-        for number, part in enumerate(series.parts):
-            lacking = set(part.with_means if with_means else ())
-            at = [
-                place
-                for place, window in enumerate(part.windows)
-                if wanted.get(window) == part.serials[place] and window not in lacking
-            ]
-            if at and (archived or view not in part.views):
-                rows = choose(index := catalog.index(cell, part.configuration))
-                columns = series.pick(number, rows)
-                if archived and view in part.views:
-                    archived.overlay(number, rows, view, columns)
-                serials = {part.windows[place]: part.serials[place] for place in at}
-                found.append(
-                    Run(
-                        part.configuration,
-                        index,
-                        rows,
-                        serials,
-                        series.rows_of(number, columns, np.array(at)),
-                    )
-                )
-        return found
 
-    if held.evicted and not held.evicted.pointer.expired and not all(map(held.is_on_disk, wanted)):
-        with locating(min(wanted)):
-            archived = catalog.blocks(cell).open(held.evicted)
-            return runs(archived.series, archived)
-    key = Key(SERIES, held.span.number, held.span.digest)
-    return (len(wanted) > FEW_WINDOWS and Cache(catalog, cell).with_series(key, runs)) or []
+def _matching(
+    part: tiles.Part | manifest.Part, left: dict[int, int], with_means: bool
+) -> tuple[Ints | slice, dict[int, int]]:
+    """The places among the part's windows of those that are `left`, and their serials."""
+    serials = dict(zip(part.windows, part.serials, strict=True))
+    lacking = set(part.with_means if with_means else ())
+    if not lacking and serials == left:
+        return slice(None), serials
+    serials = {w: serial for w, serial in serials.items() if left.get(w) == serial and w not in lacking}
+    return np.searchsorted(part.windows, list(serials)), serials
+
+
+def _take_out(left: dict[int, int], taken: dict[int, int]) -> None:
+    if len(taken) == len(left):
+        return left.clear()
+    for window in taken:
+        del left[window]
+    return None
 
 
 def _noted(blocks: Iterable[_Opened], serials: dict[int, int], means: list[PeriodMeans]) -> Iterator[Any]:

@@ -16,7 +16,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from vicinal.alerts.records import WindowRecords
-from vicinal.api.history import series
+from vicinal.api.history import long_series, series
 from vicinal.api.outages.whatif import ModelCopy, suppose
 from vicinal.api.query.catalog import Catalog, locating
 from vicinal.api.query.coalescer import Coalescer
@@ -28,6 +28,7 @@ from vicinal.api.query.requests import (
     FetchEvicted,
     Floor,
     HourTables,
+    LongSeries,
     Mark,
     NewestPoints,
     Piece,
@@ -332,6 +333,13 @@ class LocalReplica:
         self._series_seen[key] = held = await self._each(first, end, load, known)
         return {window: rows for window, (_, rows) in held.items() if rows}
 
+    async def _long_series(self, request: LongSeries) -> tuple[bytes, int] | None:
+        if loaded := await self.workers.run(long_series.load, self.cell, request):
+            fragment, end, digest = loaded
+            if await self.confirm(request.first, end, digest):
+                return fragment, end
+        return None
+
     async def _tallies(self, request: Tallies) -> list[Tallied | None]:
         held: dict[Piece, tuple[int, Tallied | None]] = {}
 
@@ -419,6 +427,7 @@ class LocalReplica:
         Spans: _confirmed_spans,
         Blocks: _blocks,
         Series: _series,
+        LongSeries: _long_series,
         Tallies: _tallies,
         HourTables: _hour_tables,
         Records: _records,

@@ -154,6 +154,21 @@ class Series(Heavy, frozen=True, tag="Series"):
     """Whether to give Arrow's messages in place of JSON."""
 
 
+class LongSeries(Series, frozen=True, tag="LongSeries"):
+    """Sensors' rows from `first` on as one fragment, and the end of its windows. From level 4.
+
+    None if that has no rows, or cannot be had quickly.
+    """
+
+    answer: ClassVar[Any] = tuple[bytes, int] | None
+
+    def before_any(self) -> None:
+        return None
+
+    def is_confirmed(self) -> bool:
+        return False
+
+
 class Tallied(msgspec.Struct, array_like=True, frozen=True):
     keys: list[int]
     """For each row of the tally: its owner's number times `CHANNELS`, plus its channel. They may repeat."""
@@ -243,6 +258,7 @@ AnyRequest = (
     | Spans
     | Blocks
     | Series
+    | LongSeries
     | Tallies
     | HourTables
     | Records

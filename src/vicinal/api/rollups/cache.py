@@ -1,40 +1,41 @@
-"""Keeps each span's tallies on disk, and the newest spans' sensors by id.
+"""Keeps each span's tallies on disk, and the newest spans' sensors in tiles.
 
-It is only a cache, with the archive's tables. A file is named by its span's digest, so it counts only while
-that holds, and any file may be deleted at any time. One that fails a checksum is deleted, and built again.
+It is only a cache, and any file may be deleted at any time. A file is named by the digest of its windows.
+Tallies count only while that is their span's, and tiles for each window that still has its serial. A file
+that fails a checksum is deleted, and built again.
 """
 
 import logging
 import os
+import re
 import struct
-import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from vicinal.api.history import tiles
 from vicinal.api.query.catalog import Catalog
 from vicinal.archive import encoding
-from vicinal.archive.manifest import CURVES, SENSORS, Part, Range, tallies_file
-from vicinal.archive.tables import parquet, tallies, windows
+from vicinal.archive.manifest import tallies_file
+from vicinal.archive.tables import tallies
 from vicinal.archive.tables.runs import Run, runs_of
-from vicinal.archive.tables.series import SensorSeries
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import SPAN, Value, digest_of
 from vicinal.site.files import safe_name
 from vicinal.storage.stubs import Evicted
 
-FORMAT = 7
+FORMAT = 8
 FOLDER = "hourly"
 SERIES = "series"
 """The table of sensors' windows. Each other table has the tallies of the scope that it is named after."""
 WHOLE = 1 << 40
 """A size that reads a file to its end."""
-_PREFIX = struct.Struct("<II")
-"""A file of series begins with the size and checksum of its `_Contents`."""
+_TILES_NAME = re.compile(rf"{SERIES}-(\d+)-([0-9a-f]+)")
 
 T = TypeVar("T")
 Read = Callable[[int, int], bytes]
@@ -50,13 +51,6 @@ class Key(NamedTuple):
     @property
     def file_name(self) -> str:
         return f"{self.table}-{self.span}-{self.digest:x}"
-
-
-class _Contents(msgspec.Struct, array_like=True):
-    label: str
-    parts: list[Part]
-    tables: dict[str, tuple[int, list[Range]]]
-    """Where each table begins, after the contents, and its ranges."""
 
 
 def folder_of(catalog: Catalog, cell: str) -> Path:
@@ -80,40 +74,38 @@ class Cache:
             key, lambda read: tallies.Reader.of(read(0, WHOLE), self._label(key)).verified()
         )
 
-    def with_series(self, key: Key, use: Callable[[SensorSeries], T]) -> T | None:
-        def opened(read: Read) -> T:
-            size, checksum = _PREFIX.unpack(read(0, _PREFIX.size))
-            head = parquet.checked(read(_PREFIX.size, size), checksum, key.file_name)
-            contents = msgspec.msgpack.decode(head, type=_Contents)
-            if contents.label != self._label(key):
-                raise Damaged("it belongs elsewhere")
+    def with_tiles(self, key: Key, use: Callable[[tiles.Tiles], T]) -> T | None:
+        return self.with_file(key, lambda read: use(tiles.Tiles(read, self._label(key))))
 
-            def table(name: str) -> parquet.Groups:
-                start, ranges = contents.tables[name]
-                start += _PREFIX.size + size
-                return (parquet.ApartReader if name == SENSORS else parquet.Reader)(
-                    lambda at: parquet.checked(read(start + at[0], at[1]), at[2], name), ranges
-                )
+    def tiles_of(self, span: int, digest: int) -> Iterator[Key]:
+        """First the file that would have all of a span with this digest, and then those that have some."""
+        yield Key(SERIES, span, digest)
+        with suppress(OSError):
+            others = _tiles_in(self._folder, self._folder.stat().st_mtime_ns).get(span, [])
+            yield from (key for key in others if key.digest != digest)
 
-            indexes = [self._catalog.index(self._cell, part.configuration) for part in contents.parts]
-            return use(SensorSeries(contents.parts, indexes, table))
-
-        return self.with_file(key, opened)
+    def build_tiles(self, windows: list[int]) -> None:
+        """For some windows of one span."""
+        blocks = self._catalog.blocks(self._cell)
+        serials = blocks.serials(min(windows), max(windows) + 1)
+        values = (blocks.value(window, serials[window]) for window in sorted(windows) if window in serials)
+        if opened := [tiles.Opened.of(value) for value in values if value]:
+            key = Key(SERIES, windows[0] // SPAN, digest_of((each.window, each.serial) for each in opened))
+            self.keep(key, tiles.write(self._label(key), opened))
 
     def build(self, table: str, span: int) -> None:
         """An evicted span's tallies are copied from the archive."""
         blocks, site = self._catalog.blocks(self._cell), self._catalog.site
         for held in blocks.held(span * SPAN, (span + 1) * SPAN):
             key = Key(table, span, held.span.digest)
-            if held.evicted and held.evicted.pointer.digest == key.digest and table != SERIES:
+            if table == SERIES:
+                self.build_tiles(list(held.span.serials()))
+            elif held.evicted and held.evicted.pointer.digest == key.digest:
                 self.keep(key, blocks.open(held.evicted).fetch(tallies_file(table)))
-            elif runs := self.runs(["sensor" if table == SERIES else table], span * SPAN, (span + 1) * SPAN):
+            elif runs := self.runs([table], span * SPAN, (span + 1) * SPAN):
                 key = Key(table, span, digest_of(pair for run in runs for pair in run.serials.items()))
-                label, cuts = self._label(key), encoding.cuts_of(span, site.settings.timing)
-                self.keep(
-                    key,
-                    _series_file(label, runs) if table == SERIES else tallies.write(label, table, runs, cuts),
-                )
+                cuts = encoding.cuts_of(span, site.settings.timing)
+                self.keep(key, tallies.write(self._label(key), table, runs, cuts))
 
     def runs(self, scopes: Sequence[str], first: int, end: int) -> list[Run]:
         """The blocks that a file is made from."""
@@ -159,6 +151,10 @@ def build(catalog: Catalog, cell: str, table: str, span: int) -> None:
     Cache(catalog, cell).build(table, span)
 
 
+def build_tiles(catalog: Catalog, cell: str, windows: list[int]) -> None:
+    Cache(catalog, cell).build_tiles(windows)
+
+
 def require_windows(evicted: Evicted | None, digest: int) -> None:
     """Raises if a span that has no tallies to suit a read has no blocks either. `digest` is the span's."""
     if evicted and evicted.pointer.expired:
@@ -169,8 +165,15 @@ def require_windows(evicted: Evicted | None, digest: int) -> None:
         )
 
 
-def _series_file(label: str, runs: list[Run]) -> bytes:
-    sensors, curves = windows.write_sensors_apart(runs), windows.write_curves(runs)
-    tables = {SENSORS: (0, sensors.ranges), CURVES: (len(sensors.data), curves.ranges)}
-    head = msgspec.msgpack.encode(_Contents(label, [encoding.part_of(run, "") for run in runs], tables))
-    return b"".join([_PREFIX.pack(len(head), zlib.crc32(head)), head, sensors.data, curves.data])
+@lru_cache(maxsize=64)
+def _tiles_in(folder: Path, _changed_ns: int) -> dict[int, list[Key]]:
+    found = defaultdict(list)
+    for name in os.listdir(folder):  # noqa: PTH208 - a year has 26,000, and paths are slow to make
+        if key := tiles_named(name):
+            found[key.span].append(key)
+    return found
+
+
+def tiles_named(name: str) -> Key | None:
+    match = _TILES_NAME.fullmatch(name)
+    return Key(SERIES, int(match[1]), int(match[2], 16)) if match else None

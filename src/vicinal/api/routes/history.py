@@ -11,9 +11,11 @@ from aiohttp import web
 
 from vicinal.api.history.gaps import gaps_in, in_time, missed_in
 from vicinal.api.history.pages import (
+    ARROW_IDS,
     Query,
     check_confirmable,
     confirmable_part,
+    converted,
     floors_of,
     missed_rows,
     page,
@@ -26,7 +28,6 @@ from vicinal.api.http.params import PARTIAL, SELECTION, STAT, flag_of, format_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.partial import Omissions
 from vicinal.api.rollups.periods import check_length
@@ -40,16 +41,14 @@ from vicinal.replication.trust import Windows
 from vicinal.results.periods import STEP_S, windows_of
 from vicinal.results.selection import HISTORY_STATS, Selection
 from vicinal.results.table import schema_of
-from vicinal.schema.arrow import arrow_fragment, naming_gaps, table_of_fragment, table_of_json
-from vicinal.schema.csv import csv_head, csv_rows
+from vicinal.schema.arrow import naming_gaps
+from vicinal.schema.csv import csv_head
 from vicinal.schema.gaps import Gap, Gaps, unfilled
 from vicinal.schema.limits import EXTREME_HOURS_MAX, IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s
 
 STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S, "month": 365 * DAY_S, "year": 5 * 365 * DAY_S}
 """With how far back `from` lies by default."""
-ARROW_IDS = 16
-"""With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
 GAP_CHOICES = ("refuse", "skip")
 SCOPES = ("district", "sensor", "place")
 
@@ -143,7 +142,7 @@ async def _query_of(
     start_s = next(periods_from(node, step, zone, start_s))[0] if start_s < end_s else end_s
     if (raw := flag_of(request, "raw")) and (scope, step) != ("sensor", "window"):
         raise InputError("raw is for sensors, with step=window")
-    arrow = form != "json" and step == "window" and len(subject.ids) >= ARROW_IDS
+    arrow = form != "json" and step == "window" and (scope == "sensor" or len(subject.ids) >= ARROW_IDS)
     lost = set[str]()
     if omissions.allowed:
         first, end = windows_of(
@@ -179,11 +178,6 @@ async def _in_form(node: ReadNode, query: Query, rows: bytes, form: str) -> byte
         if query.arrow and form == "arrow"
         else await node.workers.run(converted, rows, form, query.subject.selection.likely, query.arrow)
     )
-
-
-def converted(_: Catalog, rows: bytes, form: str, likely: bool, from_arrow: bool = False) -> bytes:
-    table = (table_of_fragment if from_arrow else table_of_json)(rows, likely)
-    return (arrow_fragment if form == "arrow" else csv_rows)(table)
 
 
 HISTORY = (

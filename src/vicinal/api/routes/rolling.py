@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from vicinal.api.history.pages import period_rows, published_until, subject_of
+from vicinal.api.history.pages import converted, period_rows, published_until, subject_of
 from vicinal.api.http.params import LIKELY, SELECTION, VIEWS, confidence_of, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send
@@ -17,7 +17,6 @@ from vicinal.api.query.requests import Tallied
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import Subject
 from vicinal.api.routes.excerpts import assemble, format_param
-from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, time_text
 from vicinal.results.block import View

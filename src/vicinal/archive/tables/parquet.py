@@ -3,8 +3,8 @@
 import io
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import accumulate, pairwise
-from typing import NamedTuple, Protocol
+from itertools import pairwise
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -53,12 +53,6 @@ def write(tables: Iterable[pa.Table], schema: pa.Schema, encodings: Mapping[str,
     return _cut(data, cuts)
 
 
-def write_apart(tables: Iterable[pa.Table], schema: pa.Schema, encodings: Mapping[str, str]) -> Encoded:
-    """A whole file for each table, end to end. One footer for hundreds is slower to parse than a table."""
-    files = [write([table], schema, encodings).data for table in tables]
-    return _cut(b"".join(files), accumulate(map(len, files), initial=0))
-
-
 def _cut(data: bytes, cuts: Iterable[int]) -> Encoded:
     return Encoded(data, [(a, b - a, zlib.crc32(memoryview(data)[a:b])) for a, b in pairwise(cuts)])
 
@@ -72,21 +66,6 @@ def checked(data: bytes, checksum: int, name: str) -> bytes:
     if zlib.crc32(data) != checksum:
         raise Damaged(f"{name} fails its checksum")
     return data
-
-
-class Groups(Protocol):
-    def group(self, number: int, columns: Sequence[str] | None = None) -> pa.Table: ...
-
-
-class ApartReader:
-    """As `Reader`, for what `write_apart` wrote."""
-
-    def __init__(self, fetch: Callable[[Range], bytes], ranges: list[Range]) -> None:
-        self._fetch, self._ranges = fetch, ranges
-
-    def group(self, number: int, columns: Sequence[str] | None = None) -> pa.Table:
-        file = pq.ParquetFile(pa.BufferReader(self._fetch(self._ranges[number])), pre_buffer=False)
-        return file.read_row_group(0, columns, use_threads=False)
 
 
 class Reader:

@@ -14,10 +14,10 @@ from vicinal.results.index import Index
 
 
 class SensorSeries:
-    """One span's, in the archive or in a node's cache."""
+    """One span's."""
 
     def __init__(
-        self, parts: Sequence[Part], indexes: Sequence[Index], table: Callable[[str], parquet.Groups]
+        self, parts: Sequence[Part], indexes: Sequence[Index], table: Callable[[str], parquet.Reader]
     ) -> None:
         self.parts, self.indexes = parts, indexes
         self._sensors, self._curve_table = table(SENSORS), table(CURVES)

@@ -77,12 +77,6 @@ def write_sensors(runs: Sequence[Run]) -> parquet.Encoded:
     return parquet.write(tables, schema, dict.fromkeys(("window_start", "q"), parquet.DELTA))
 
 
-def write_sensors_apart(runs: Sequence[Run]) -> parquet.Encoded:
-    """The same row groups for a node's cache, without the columns that only other programs need."""
-    tables = itertools.chain.from_iterable(map(_sensor_groups, runs))
-    return parquet.write_apart(tables, pa.schema(_required(NUMBERS)), {"q": parquet.DELTA})
-
-
 def _sensor_groups(run: Run) -> Iterator[pa.Table]:
     index, groups, step = run.index, groups_of(run.index, len(run.serials)), SLICE_VALUES // GROUP_VALUES
     starts_s, ids = run.windows * index.layout.timing.window_s, index.id_arrays["sensor"]
@@ -111,7 +105,7 @@ def _stacked(run: Run, rows: Ints) -> Columns:
     return {name: np.stack([getattr(one, name) for one in each]).T for name in SENSOR_COLUMNS}
 
 
-def read_group(file: parquet.Groups, group: int, windows: int, pick: Any) -> Columns:
+def read_group(file: parquet.Reader, group: int, windows: int, pick: Any) -> Columns:
     """The `SENSOR_COLUMNS` of a row group as (rows, windows), indexed by `pick`."""
     table = file.group(group, list(NUMBERS))
     found = {name: table[name].to_numpy().reshape(-1, windows)[pick] for name in NUMBERS}
@@ -140,7 +134,7 @@ def _curves(run: Run) -> pa.Table:
     return pa.table(columns)
 
 
-def read_curves(file: parquet.Groups, part: int) -> tuple[dict[str, Floats], Ints]:
+def read_curves(file: parquet.Reader, part: int) -> tuple[dict[str, Floats], Ints]:
     """All windows' curves end to end, and where each window's begin.
 
     Where only some blocks have likely curves, the others' are their bounds'.
