@@ -6,14 +6,15 @@ import pytest
 from tests.estimator.towns import METRES_PER_DEGREE, town
 from tests.replay.recordings import TIMING, Memory
 from vicinal.alerts.evaluator import Evaluator
-from vicinal.alerts.state import Event, decode
-from vicinal.alerts.views import Views
+from vicinal.alerts.state import Event, Verdict, decode
+from vicinal.alerts.views import Verdicts, Views
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
 from vicinal.core.places import Places
 from vicinal.core.rules import Rule, check_places, for_each_place
 from vicinal.replay.run import Replay
 from vicinal.results import codec
+from vicinal.results.table import place_values
 from vicinal.site.places import located
 
 TOWN = town(6, 12, kind=Kind.PM25)
@@ -23,14 +24,18 @@ QUICK = {"average_s": 30, "duration_s": 20, "clear_s": 30}
 RULES = Rule("smoke", "pm25", 55.5, **QUICK), Rule("air", "pm25", 55.5, places=PLACES.ids, **QUICK)
 
 
-def smoky(layout):
+def replayed(layout, width_m=250):
     """Smoke that comes and goes around the school, and leaves its district's average under."""
     away_m = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]) * METRES_PER_DEGREE
     course = np.interp(np.arange(500), [60, 160, 260, 360], [0, 1, 1, 0])
-    air = 10 + 70 * np.outer(np.exp(-0.5 * (away_m / 250) ** 2), course)
+    air = 10 + 70 * np.outer(np.exp(-0.5 * (away_m / width_m) ** 2), course)
     air += np.random.default_rng(0).normal(size=air.shape)
-    replay = Replay(Memory(layout.city, air.astype(np.float32), []), TIMING, rules=RULES, places=PLACES)
-    return [codec.decode_summary(each.summary) for each in replay]
+    places = located(PLACES, layout.city)
+    return Replay(Memory(layout.city, air.astype(np.float32), []), TIMING, rules=RULES, places=places)
+
+
+def smoky(layout):
+    return [codec.decode_summary(each.summary) for each in replayed(layout)]
 
 
 @pytest.fixture(scope="module")
@@ -42,6 +47,21 @@ def test_a_places_alert_clears_in_a_network_too_small_to_rule_out_hot_spots():
     states = [decode(each.alerts) for each in smoky(town(6, 3, kind=Kind.PM25))]
     (alert,) = (link.record for state in states for link in state.records)
     assert [step.event for step in alert.steps[-2:]] == [Event.OPENED, Event.CLEARED]
+
+
+def test_a_places_verdict_is_not_under_while_its_bound_is_not_and_its_alert_then_ends_with_no_all_clear():
+    layout = town(6, 1, kind=Kind.PM25, block_m=150)
+    blocks = [each.block for each in replayed(layout, width_m=500)]
+    states = [decode(codec.decode_summary(codec.encode_summary(each.summary)).alerts) for each in blocks]
+    assert all(place_values(layout, each.places, 0.95).hi[0] > 55.5 for each in blocks[:6] + blocks[-6:])
+    for verdicts in (Verdicts(state, state.index, None) for state in (states[5], states[-1])):
+        [series] = (at for at, (terms, _) in enumerate(verdicts.keys) if terms.place == "school:1")
+        assert verdicts.verdict(series) == Verdict.UNDECIDED and not verdicts.is_clear(series, trial=False)
+    [alert] = (link.record for state in states for link in state.records if link.record.terms.place)
+    assert [step.event for step in alert.steps[-2:]] == [Event.OPENED, Event.WITHDRAWN]
+    assert (
+        "too few to vouch for that spot. This is not an all-clear" in Views(TIMING, "").alert(alert).summary
+    )
 
 
 def test_smoke_at_one_place_opens_and_clears_its_alert_alone(summaries):

@@ -25,10 +25,10 @@ def heard(values):
     return rows
 
 
-def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS, for_alerts=False):
+def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS, shown_only=False):
     interpolator = interpolator or Interpolator(layout)
     spots = interpolator.spots(geocentric_m(*np.array(xy_m).T[::-1] / METRES_PER_DEGREE))
-    found = interpolator.rows(interpolator.fields(rows, suspects), spots, for_alerts)
+    found = interpolator.rows(interpolator.fields(rows, suspects), spots, shown_only)
     return place_values(layout, found, confidence, likely=True)
 
 
@@ -99,7 +99,7 @@ def few_thermometers():
 def test_a_few_sensors_that_happen_to_agree_do_not_vouch_for_every_spot_but_many_do():
     few, many = few_thermometers(), town(kind=Kind.TEMPERATURE)
     values = 20 + np.random.default_rng(0).normal(0, 0.1, many.owned)
-    among_few = at(few, heard(values[:40]), [(1500, 1500)], for_alerts=True)
+    among_few = at(few, heard(values[:40]), [(1500, 1500)], shown_only=True)
     among_many = at(many, heard(values), [(1500, 1500)])
     assert 18 < among_few.lo < 19 and 21 < among_few.hi < 22
     assert among_many.hi - among_many.lo < 0.6
@@ -114,14 +114,14 @@ def test_among_few_sensors_a_bound_reaches_past_a_sunlit_neighbour_on_that_side_
     assert found.lo > 15
 
 
-def beside_suspects(*read, for_alerts=True):
+def beside_suspects(*read, shown_only=True):
     layout, count = few_thermometers(), len(read)
     rows = heard(20 + np.random.default_rng(0).normal(0, 0.1, 40))
     rows.count[:count], rows.sd[:count] = 0, 0.1
     suspects = Suspects(
         np.arange(count), np.full(count, APART[0]), np.zeros(count, int), np.array(read), rows.mean[:count]
     )
-    return at(layout, rows, [(2000, 1500)], suspects=suspects, for_alerts=for_alerts)
+    return at(layout, rows, [(2000, 1500)], suspects=suspects, shown_only=shown_only)
 
 
 def test_among_few_sensors_every_spot_may_be_like_one_that_is_suspect_for_its_warmth():
@@ -133,13 +133,13 @@ def test_among_few_sensors_every_spot_may_be_like_one_that_is_suspect_for_its_wa
 def test_a_few_sensors_that_read_too_little_or_far_too_much_widen_no_spot(read):
     found = beside_suspects(*read)
     assert found.lo > 18 and found.hi < 22
-    published = beside_suspects(*read, for_alerts=False)
+    published = beside_suspects(*read, shown_only=False)
     assert published.lo > 18 and published.hi < 28
 
 
 @pytest.mark.parametrize(("read", "least", "most"), [(20.0, 26, 28), (24.0, 28, 30)])
 def test_among_few_sensors_a_spot_may_be_hotter_than_any_of_theirs(read, least, most):
-    found, plain = (beside_suspects(read, for_alerts=each) for each in (False, True))
+    found, plain = (beside_suspects(read, shown_only=each) for each in (False, True))
     assert plain.hi < least < found.hi < most
     np.testing.assert_allclose([found.lo, found.likely_hi], [plain.lo, plain.likely_hi], atol=0.6)
 

@@ -35,6 +35,8 @@ class Evidence:
     """Unfounded for long enough to end a warning or a notice."""
     clearing: bool = False
     clear: bool = False
+    unvouched: bool = False
+    """It is `clear` only around its place, so that the ending is no all-clear."""
     lacking: bool = False
     restored: bool = False
     """Data has been back for long enough to say so."""
@@ -94,9 +96,10 @@ def reviewed(track: Track, now: Evidence) -> tuple[Track, Link | None]:
     """The steps that only a checkpoint takes. Also returns the record of the alert, if it has just ended."""
     if (alert := track.alert) is None:
         return track, None
-    if now.clear if alert.opening else now.receded:
-        ending = Event.NOTICE_ENDED if alert.is_notice else Event.WARNING_ENDED
-        return close(track, Event.CLEARED if alert.opening else ending, now.known())
+    if alert.opening and now.clear:
+        return close(track, Event.WITHDRAWN if now.unvouched else Event.CLEARED, now.known())
+    if not alert.opening and now.receded:
+        return close(track, Event.NOTICE_ENDED if alert.is_notice else Event.WARNING_ENDED, now.known())
     if now.restored if alert.lacking_data else now.lacking:
         event = Event.DATA_LOST if now.lacking else Event.DATA_BACK
         return replace(track, alert=_stepped(alert, event, now.known(), now.lacking)), None

@@ -98,6 +98,8 @@ def _fate(alert: Alert, place: Place) -> str:
     if alert.replaced:
         why = "the nodes lost sight of it in a fault, and any that still holds is open under another id"
         return f"is withdrawn, as {why}"
+    if alert.steps[-1].known.mean is not None:
+        return "has ended, as the sensors around are back to normal, but are too few to vouch for that spot"
     calendar = alert.terms.calendar if alert.terms else None
     if calendar and calendar.is_off(alert.steps[-1].window * place.window_s):
         return f"has ended, as the rule applies only {_hours(calendar)}"

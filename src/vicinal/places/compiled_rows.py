@@ -53,7 +53,7 @@ class CompiledField:
     def rows(self, xyz_m: Floats) -> SensorRows:
         network, count = self._field.network, len(xyz_m)
         if not (native.compiled and self._arrays):
-            return rows_in(self._field, network.around(xyz_m), for_alerts=False)
+            return rows_in(self._field, network.around(xyz_m), shown_only=False)
         spots, rows = xyz_m / network.spacing_m, SensorRows.unknown(count, Reason.KNOWN)
         bound, likely = np.zeros((2, count, 2, KNOTS), np.float32)
         filled = rows.mean, rows.sd, rows.reason, bound, likely

@@ -78,13 +78,13 @@ class Interpolator:
             fields.append(Field(spec, network, sensors, surface))
         return fields
 
-    def rows(self, fields: list[Field], spots: Spots, for_alerts: bool = False) -> SensorRows:
+    def rows(self, fields: list[Field], spots: Spots, shown_only: bool = False) -> SensorRows:
         """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on.
 
-        Rows `for_alerts` have no room for hot spots that no sensor shows. Alerts would screen out a lone
-        sensor that read so, and with that room no place of a small network could ever be all clear.
+        With `shown_only`, they have no room for hot spots that no sensor shows. That room lasts, so without
+        such rows no alert at a place of a small network could ever end.
         """
-        return self.joined([rows_in(field, spots[field.spec.code], for_alerts) for field in fields])
+        return self.joined([rows_in(field, spots[field.spec.code], shown_only) for field in fields])
 
     def joined(self, by_channel: list[SensorRows]) -> SensorRows:
         """The rows of all fields, and then those of the derived kinds."""
@@ -106,7 +106,7 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
-def rows_in(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows:
+def rows_in(field: Field, spots: Neighbourhoods, shown_only: bool) -> SensorRows:
     """`native/spots.c` has a twin of this."""
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
     # Where the nearest sensor is unknown, the spot is so for the same reason.
@@ -128,7 +128,7 @@ def rows_in(field: Field, spots: Neighbourhoods, for_alerts: bool) -> SensorRows
         )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
-    room = surface.least if for_alerts else with_unseen_hot_spots(spec, surface)
+    room = surface.least if shown_only else with_unseen_hot_spots(spec, surface)
     least, sd = room.max() / sd, rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
     away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m

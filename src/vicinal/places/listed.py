@@ -21,12 +21,12 @@ class ListedPlaces:
 
     def rows(
         self, places: Places, screened: SensorRows, suspects: Suspects, watched: bool
-    ) -> tuple[SensorRows, SensorRows]:
-        """The rows that are published, and those that alerts go by if any place is `watched`."""
+    ) -> tuple[SensorRows, SensorRows | None]:
+        """The published rows. If any place is `watched`, also those with `shown_only`, if they differ."""
         if places is not self._places and places != self._places:
             self._spots = self._interpolator.spots(places.xyz_m)
         self._places = places
         fields = self._interpolator.fields(screened, suspects)
         rows = self._interpolator.rows(fields, self._spots)
         differ = watched and any(each.surface and is_few(each.surface.hidden) for each in fields)
-        return rows, self._interpolator.rows(fields, self._spots, for_alerts=True) if differ else rows
+        return rows, self._interpolator.rows(fields, self._spots, shown_only=True) if differ else None

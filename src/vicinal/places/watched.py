@@ -45,20 +45,24 @@ class WatchedPlaces:
         self._xyz_m: Floats = np.zeros((0, 3))
         self._around: list[_Around] = []
 
-    def of(self, block: Block, rows: SensorRows, configuration: CellConfiguration) -> Watched | None:
-        """`rows` are those of all the configuration's places."""
+    def of(
+        self, block: Block, rows: SensorRows, shown: SensorRows | None, configuration: CellConfiguration
+    ) -> Watched | None:
+        """`rows` and `shown` are from `ListedPlaces.rows`, for all the configuration's places."""
         places = configuration.places
         if not (ids := [name for name in self._named if name in places.index]):
             return None
         listed = [places.index[name] for name in ids]
         self._move_to(places.xyz_m[listed])
-        own = rows.take(np.arange(len(rows.mean)).reshape(-1, len(places))[:, listed].ravel())
-        offsets, sensors = own.sd[:, None, None] * own.curves[own.shape], _Sensors(block, self._layout)
+        chosen = np.arange(len(rows.mean)).reshape(-1, len(places))[:, listed].ravel()
+        own, sensors = rows.take(chosen), _Sensors(block, self._layout)
+        offsets, lesser = _offsets(own), _offsets((shown or rows).take(chosen))
         pairs, shifts = [], []
         for first, around in zip(range(0, len(offsets), len(ids)), self._around, strict=False):
             part, (near, weights) = slice(first, first + len(ids)), sensors.weights(around)
             reach = np.nan_to_num((sensors.ends(near, weights) - own.mean[part, None]) * SIDES)
-            offsets[part] = np.maximum(offsets[part], reach[:, :, None])
+            for each in offsets, lesser:
+                each[part] = np.maximum(each[part], reach[:, :, None])
             shift = (weights * sensors.excess(near, own.mean[part])).T
             place, neighbour = np.nonzero(shift)
             pairs.append([first + place, self._layout.row_sensor[near[neighbour, place]]])
@@ -70,7 +74,8 @@ class WatchedPlaces:
             homes[each if each in homes else DERIVED_FROM[0]] for each in self._layout.place_channels.tolist()
         ]
         columns = np.hstack(home).astype(np.int32), np.hstack(pairs).astype(np.int32)
-        return Watched(ids, own.mean, offsets, *columns, np.hstack(shifts).astype(np.float32))
+        unshown = np.nan_to_num(offsets - lesser).clip(0) if shown and configuration.level >= 4 else None
+        return Watched(ids, own.mean, offsets, *columns, np.hstack(shifts).astype(np.float32), unshown)
 
     def _move_to(self, xyz_m: Floats) -> None:
         if np.array_equal(xyz_m, self._xyz_m):
@@ -87,6 +92,10 @@ class WatchedPlaces:
                 home = layout.row_total[rows[members][KDTree(at[members]).query(xyz_m)[1]]]
             found.append(_Around(Network(at).around(xyz_m), rows, home))
         self._xyz_m, self._around = xyz_m, found
+
+
+def _offsets(rows: SensorRows) -> Floats:
+    return np.asarray(rows.sd[:, None, None] * rows.curves[rows.shape])
 
 
 class _Sensors:

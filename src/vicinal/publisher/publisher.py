@@ -216,10 +216,10 @@ class Publisher:
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
-            rows, judged = self._place_rows(block, overloaded)
+            rows, shown = self._place_rows(block, overloaded)
             block = replace(block, places=rows)
             with self._guard("alerts", window):
-                watched = self._watched.of(block, judged, self.configuration)
+                watched = self._watched.of(block, rows, shown, self.configuration)
                 block = replace(block, summary=replace(block.summary, watched=watched))
         with self._guard("alerts", window):
             block = self._with_heard(block, received)
@@ -239,16 +239,15 @@ class Publisher:
         new = replace(new, summary=with_derived(summary, self.layout))
         return _with_alerts(new, self.alerts.decide(new.summary))
 
-    def _place_rows(self, block: Block, overloaded: bool) -> tuple[SensorRows, SensorRows]:
-        """As published, and as alerts go by them."""
+    def _place_rows(self, block: Block, overloaded: bool) -> tuple[SensorRows, SensorRows | None]:
+        """As `ListedPlaces.rows`."""
         places, watched = self.configuration.places, any(rule.places for rule in self._rules)
         if not overloaded:
             with self._guard("estimator", block.summary.window):
                 return self.places.rows(places, block.view(View.SCREENED), block.summary.suspects, watched)
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
         count = len(places) * len(self.layout.place_channels)
-        rows = SensorRows.unknown(count, reason, limits_of(self.layout.kinds))
-        return rows, rows
+        return SensorRows.unknown(count, reason, limits_of(self.layout.kinds)), None
 
     def revise(self, block: Block, reports: list[bytes], relayed: Sequence[bytes] = ()) -> Block:
         """Adds late reports to a block, without the estimator.

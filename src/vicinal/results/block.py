@@ -265,6 +265,8 @@ class Watched:
     """(2, pairs): a row, and a sensor near it that is suspect and not muted."""
     shift: Floats | None = None
     """How far each would move its row, if it were right."""
+    unshown: Floats | None = None
+    """(rows, 2, KNOTS): the part of `offsets` that is for hot spots that no sensor shows. Of format 7."""
 
 
 @dataclass(frozen=True)

@@ -38,9 +38,9 @@ from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 from vicinal.results.limits import names_rows
 
 FORMAT, LEVEL_3_FORMAT, LEVEL_2_FORMAT = 7, 6, 5
-"""A part is written in the first only if it holds `first_suspects` or `first_stand_ins`. It is written in the
-second only if it holds something of level 3: the homes and suspects of watched places, `Parts`, limits that
-name rows, or the last column of `Heard.missing`.
+"""A part is written in the first only if it holds `first_suspects`, `first_stand_ins` or `unshown`. It is
+written in the second only if it holds something of level 3: the homes and suspects of watched places,
+`Parts`, limits that name rows, or the last column of `Heard.missing`.
 
 Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
 format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
@@ -78,6 +78,8 @@ class _Summary(msgspec.Struct, array_like=True):
     outages: bytes = b""
     watched: tuple[list[str], Columns] | None = None
     first_suspects: Columns | None = None
+    unshown: Column | None = None
+    """That of `watched`."""
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -136,6 +138,7 @@ def encode_summary(head: Summary) -> bytes:
         head.outages,
         (head.watched.ids, _pack_fields(head.watched, _WATCHED)) if head.watched else None,
         _pack_fields(head.first_suspects) if head.first_suspects else None,
+        pack(head.watched.unshown) if head.watched and head.watched.unshown is not None else None,
     )
     missing = head.heard.missing if head.heard else None
     of_level_3 = (missing is not None and missing.shape[1] > 3) or bool(
@@ -185,7 +188,7 @@ def for_export(summary: bytes, detail: bytes) -> tuple[bytes, bytes]:
     """
     if summary and summary[0] > LEVEL_2_FORMAT:
         head = _unwrap(summary, _Summary)
-        head.heard = head.watched = head.suspects = head.first_suspects = None
+        head.heard = head.watched = head.suspects = head.first_suspects = head.unshown = None
         summary = _wrap(head, likely=True)
     if detail and detail[0] > LEVEL_2_FORMAT:
         rest = _unwrap(detail, _Detail)
@@ -208,7 +211,7 @@ def decode_summary(summary: bytes) -> Summary:
         None if stored.first is None else replace(districts, **_unpack_fields(stored.first)),
         _unpack_heard(stored.heard) if stored.heard else None,
         stored.outages,
-        Watched(stored.watched[0], **_unpack_fields(stored.watched[1])) if stored.watched else None,
+        _unpack_watched(*stored.watched, stored.unshown) if stored.watched else None,
         Suspects(**_unpack_fields(stored.first_suspects)) if stored.first_suspects else None,
     )
 
@@ -357,6 +360,10 @@ def _pack_changes(rows: DistrictRows, base: Columns) -> Columns:
 
 def _unpack_fields(columns: Columns) -> dict[str, Any]:
     return {name: unpack(column) for name, column in columns.items()}
+
+
+def _unpack_watched(ids: list[str], columns: Columns, unshown: Column | None) -> Watched:
+    return Watched(ids, **_unpack_fields(columns), unshown=unpack(unshown) if unshown else None)
 
 
 def _pack_overlay(overlay: Overlay) -> tuple[_Lists, Columns]:

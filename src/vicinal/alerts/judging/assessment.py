@@ -13,7 +13,7 @@ from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.judging.watches import Watch
 from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.state import Event, Key, Known, Level, Mark, Phase, Track, Verdict, notice_rule
-from vicinal.core.arrays import Bools, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.rules import DARK
 from vicinal.results.block import Summary
 
@@ -53,7 +53,7 @@ class Assessment:
             days = ledger.spans(summary.window, hours, self._simulated[judge.daily], sample.muted)
             self.carried = ledger.to_carry(summary.window, hours)
         self.judgement = judge.judge(summary.window, sample, days)
-        self.marks = self._marks()
+        self.marks = self._marks(judge.unshown(summary))
 
     def evidence(self) -> Iterator[tuple[Track, Evidence | None]]:
         """For each track that is raised, or nearly so. None if its rule or district is not watched now."""
@@ -93,12 +93,12 @@ class Assessment:
         heard = self._sample.observed[self._recent.series_district] >= HEARD_MIN
         return np.where(heard & ~self._simulated & (verdict != Verdict.UNDECIDED.value), verdict, MISSING)
 
-    def _marks(self) -> Ints:
+    def _marks(self, unshown: Floats) -> Ints:
         """This alone decides that a hazard is gone. A rule that is off raises nothing, but is no clearer."""
         judge, judgement = self._judge, self.judgement
         mean = judgement.judged["mean"]
         lacking = self._visible.lacking | np.isnan(mean)
-        clear = judgement.safe & ~lacking
+        clear, worst = (judgement.leeway + unshown > 0) & ~lacking, judgement.worst - judge.side * unshown
         suspect = judgement.disputed.copy()
         for series in np.flatnonzero((judge.excess(judgement.as_read) >= 0) & np.isnan(mean)).tolist():
             suspect[series] = self._over_if_believed(series, judgement.as_read[series], -1)
@@ -114,13 +114,13 @@ class Assessment:
                 and (at := judge.series_of.get(key)) is not None
                 and clear[at]
             ):
-                clear[at] = not self._over_if_believed(
-                    at, judgement.worst[at], track.alert.opening.known.window
-                )
+                clear[at] = not self._over_if_believed(at, worst[at], track.alert.opening.known.window)
                 suspect[at] |= not clear[at]
         unlikely = ~(judgement.judged["probability"] >= judge.chance) & ~np.isnan(mean)
+        unvouched = (unshown > 0) & (judgement.judged["verdict"] != Verdict.UNDER.value)
         flags = (
-            (Mark.CLEAR, clear),
+            (Mark.CLEAR, clear & ~unvouched),
+            (Mark.CALM, clear & unvouched),
             (Mark.UNLIKELY, np.where(self._off, judge.excess(mean) < 0, unlikely)),
             (Mark.SUSPECT, suspect & ~self._off),
             (Mark.LACKING, lacking),
@@ -182,7 +182,7 @@ class Assessment:
 
         return {
             "over": (since_under & (verdicts == Verdict.OVER.value)).sum(0).tolist(),
-            "clear": run(Mark.CLEAR, True),
+            "clear": run(Mark.CLEAR | Mark.CALM, True),
             "unlikely": run(Mark.UNLIKELY, True),
             "heard": run(Mark.LACKING, False),
             "trusted": run(Mark.SUSPECT, False),
@@ -212,6 +212,7 @@ class Assessment:
             clearing=runs["clear"][series] > 0,
             # Only windows with readings finish the count.
             clear=runs["clear"][series] >= to_clear + unread,
+            unvouched=bool(self.marks[series] & Mark.CALM.value),
             lacking=bool(sight.lacking[series]),
             restored=runs["heard"][series] >= self._recede,
         )

@@ -20,7 +20,7 @@ from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.average import Average
 from vicinal.alerts.judging.samples import Sample, shared_places
 from vicinal.alerts.judging.spans import Spans, derived_spans
-from vicinal.alerts.judging.watches import Watch, WatchSampler
+from vicinal.alerts.judging.watches import Watch, WatchSampler, unshown
 from vicinal.alerts.state import JUDGED, SeriesIndex, Shares, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
@@ -31,6 +31,7 @@ from vicinal.core.rules import AT, Rule
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
 from vicinal.core.timing import FOREVER
 from vicinal.results import rollup
+from vicinal.results.block import Summary
 
 CLEAR_CONFIDENCE = 0.99
 """At 95%, fires hidden in an outage gave false all-clears."""
@@ -109,8 +110,8 @@ class Judgement:
     simulated: Bools
     disputed: Bools
     """Whether its suspects alone keep it from being under, or would make its value over."""
-    safe: Bools
-    """Whether it is under at the confidence that an all-clear needs, even if its suspects are right."""
+    leeway: Floats
+    """How far `worst` is from the hazard, if its suspects are right. NaN if too little was seen to tell."""
 
     def take_from(self, other: "Judgement", chosen: Bools) -> None:
         for name, column in vars(self).items():
@@ -285,8 +286,14 @@ class Judge:
         even = (self.excess(newest) >= 0) & ~disputed
         judged["probability"] = np.maximum(probability_over(excess, offsets), even / 2)
         worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
-        safe = under & (self.excess(worst) + pull < 0)
-        return Judgement(judged, whole.as_read, worst, whole.gapped, whole.simulated, disputed, safe)
+        leeway = np.where(whole.may_be_under, -self.excess(worst) - pull, np.nan)
+        return Judgement(judged, whole.as_read, worst, whole.gapped, whole.simulated, disputed, leeway)
+
+    def unshown(self, summary: Summary) -> Floats:
+        """For each series, how much nearer the hazard its `worst` is for hot spots that no sensor shows."""
+        offsets = unshown(summary, self.layout, self.rows)[self.series_row]
+        down, up = (offsets * self._clear_weights).sum(-1).T
+        return np.asarray(np.where(self.side > 0, up, down))
 
     def _led_by_results(self, rolled: Spans) -> tuple[Floats, Floats]:
         """The mean and offsets. Results that are over are not overridden by a poll that is not.

@@ -122,6 +122,16 @@ def place_suspects(summary: Summary, layout: Layout) -> Iterable[tuple[int, str,
     return zip(watched.suspects[0].tolist(), names, watched.shift.tolist(), strict=True)
 
 
+def unshown(summary: Summary, layout: Layout, watches: list[Watch]) -> Floats:
+    """(watches, 2, KNOTS): each one's `Watched.unshown`, or zeros."""
+    found = np.zeros((len(watches), 2, KNOTS))
+    if summary.watched and summary.watched.unshown is not None:
+        listed = place_rows(summary, layout)
+        ours, rows = shared_places([listed.get((each.place, each.channel), -1) for each in watches])
+        found[ours] = summary.watched.unshown[rows]
+    return found
+
+
 def _results(
     summary: Summary, layout: Layout, watches: list[Watch], spots: list[int]
 ) -> tuple[Floats, Floats, Floats]:

@@ -91,7 +91,8 @@ class Snapshot:
         verdicts = self.verdicts(key[1])
         if verdicts is None or (series := verdicts.series(key)) is None or verdicts.has(series, Mark.OFF):
             return self.is_quiet(key)
-        return self.is_quiet(key) and verdicts.is_clear(series, simulated or self.views.simulated)
+        clear = verdicts.is_clear(series, simulated or self.views.simulated)
+        return self.is_quiet(key) and (clear or verdicts.has(series, Mark.CALM))
 
     def rebuilt_before(self, district: str) -> int:
         """Its cell's `rebuilt`, once that has published a later window. Otherwise zero."""
