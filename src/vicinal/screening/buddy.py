@@ -22,6 +22,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import Kind, KindSpec
 from vicinal.results.block import Cause
+from vicinal.screening import signatures
 from vicinal.screening.neighbours import SAMPLE, WITNESSES, GatewayNeighbours, Neighbours
 
 RELEASE, GROSS = 0.7, 3.0
@@ -94,7 +95,7 @@ class BuddyCheck:
         self._voting_gateways = [len(np.unique(gateway[self._voters & each])) for each in self._sorts]
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
-        self.is_sound = kind.has_leq
+        self.is_sound, self._is_thermometer = kind.has_leq, kind.code == Kind.TEMPERATURE
         self._learned, self._leap = not kind.margin, LEAP.get(kind.code, np.inf)
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
         self.margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
@@ -139,10 +140,12 @@ class BuddyCheck:
         """Which values a dead sensor would give."""
         return values < BLOCKED * self._knee if self._knee else (values == DEAD[0]) | (values == DEAD[1])
 
-    def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
+    def scores(
+        self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats, earlier: Floats
+    ) -> Scores:
         """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
 
-        The `frozen` sensors used to move, and have stopped. `last` has their previous values.
+        The `frozen` sensors used to move, and have stopped. `last` and `earlier` are the two values before.
         """
         x = self.compared(values)
         heard = np.flatnonzero(x == x)
@@ -154,18 +157,22 @@ class BuddyCheck:
             voters = heard
         else:
             voting &= self._voters
-        usual = _median(x[voters[:: len(voters) // (3 * SAMPLE) + 1]])
-        margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
+        usual = _median(x[network := voters[:: len(voters) // (3 * SAMPLE) + 1]])
+        margin, sunlit = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1], usual)
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
         excess = (x - usual) / margin
         near_raised = np.abs(excess) > RELEASE
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
         dead = (frozen | self.reads_dead(values)) & (excess < 0)
+        slipped = np.zeros(len(x), bool)
+        if self._knee and len(far) > WITNESSES:
+            given = values[far], np.array([last[far], earlier[far]]), suspect[far], self._gateway[far]
+            slipped[far] = signatures.slipped(*given, values[network])
 
         def patches(of: Ints) -> tuple[Ints, Bools, Bools]:
             leapt = (np.abs(values[of] - last[of]) > self._leap / GROSS) | suspect[of]
-            unreal = dead[of] | leapt & (np.abs(x[of] - usual) > self._leap)
+            unreal = dead[of] | slipped[of] | leapt & (np.abs(x[of] - usual) > self._leap)
             return self._patches(x, of, unreal, voting, usual, margin)
 
         patch, believed, street = patches(far)
@@ -178,7 +185,7 @@ class BuddyCheck:
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
         reviewed, wanted = reviewed & ~wanted, reviewed | wanted
         singles = np.flatnonzero(near_raised & wanted)
-        score[singles] = self._single_scores(x, singles, usual, margin)
+        score[singles] = self._single_scores(x, singles, usual, margin, sunlit)
         if len(lone := singles[np.isnan(score[singles]) & (x[singles] == x[singles])]):
             score[lone] = self._lone_scores(x, lone, suspect, usual, margin)
         if len(heard) > QUORUM and touched.any():
@@ -196,27 +203,36 @@ class BuddyCheck:
                 cause[members[(found > 1) & ((why == Cause.GATEWAY) | ~(score[members] > 1))]] = why
                 score[members] = np.fmax(score[members], found)
             score[far[believed | street & (score[far] <= GROSS) & ~suspect[far]]] = 0
+            score[slipped & (score > 1)] = np.inf
         return Scores(score, cause, excess > 1, reviewed)
 
-    def _window_margin(self, x: Floats, sample: Ints) -> float:
+    def _window_margin(self, x: Floats, sample: Ints, usual: float) -> tuple[float, bool]:
+        """Also returns whether the sun is on some thermometers, whose spread is then not the air's."""
         around = x.take(self.neighbours.of(sample))
-        spread = self._echoed(around, *_testimony(*_ranked_rows(around)))
+        middle, spread = _testimony(*_ranked_rows(around))
+        if self._is_thermometer and signatures.is_sunlit(x[sample], around, middle, usual, self.margin):
+            return self.margin, True
+        spread = self._echoed(around, middle, spread)
         spread = spread[spread == spread]
         rough = ROUGH * _median(spread) if len(spread) else 0.0
         if self._learned:
-            return max(2 * rough, self.margin)
-        return min(max(rough, self.margin), 2 * self.margin)
+            return max(2 * rough, self.margin), False
+        return min(max(rough, self.margin), 2 * self.margin), False
 
-    def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
-        """NaN for those with too few witnesses."""
+    def _single_scores(
+        self, x: Floats, sensors: Ints, usual: float, margin: float, sunlit: bool = False
+    ) -> Floats:
+        """NaN for those with too few witnesses. If some are `sunlit`, none echoes another."""
         own, around = x[sensors], x.take(self.neighbours.of(sensors))
         ranked, start, count = _ranked_rows(around)
         middle, spread = _testimony(ranked, start, count)
-        spread = self._echoed(around, middle, spread)
+        spread = np.zeros_like(spread) if sunlit else self._echoed(around, middle, spread)
         # Too high means over the whole network too, so a good sensor amid blocked ones is left alone.
         above = own - np.maximum(middle, usual)
         # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
         below = np.where(own > usual - margin, ranked[start + count // 4], middle) - own
+        if sunlit:
+            below = np.minimum(below, usual - own)
         # A few witnesses that are as wild, with none in between, are more faults and no skirt.
         wild = np.flatnonzero((above > GROSS * self.margin) & (ECHO * spread > margin))
         lift, gap = around[wild] - middle[wild, None], above[wild, None]

@@ -240,7 +240,7 @@ class Screen:
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
-            known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
+            known = [each.take(sensors) for each in (suspect, stopped, memory.value, memory.earlier)]
             if current.any():
                 suspect_for = (window - memory.since[sensors]).clip(0) * (memory.cause[sensors] > 0)
                 sound_ago = window - 1 - memory.eased[sensors]
