@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from tests.estimator.countries import country
-from tests.estimator.towns import judge, seen, taught
+from tests.estimator.towns import judge, seen, taught, town
 from vicinal.core.kinds import Kind
+from vicinal.core.spread import CONFIDENCES
 from vicinal.estimator.kriging import sensors
+from vicinal.estimator.model import KindModel
 
 
 @pytest.mark.parametrize("confidence", [0.5, 0.95])
@@ -21,6 +23,20 @@ def test_sensors_that_were_never_heard_have_room_for_their_offsets_among_slow_on
     assert verdict.held[strangers].mean() >= confidence
     assert verdict.held[slow].mean() >= confidence
     assert np.median(verdict.width[slow]) < np.median(verdict.width[strangers]) / 4
+
+
+@pytest.mark.parametrize("heard_share", [1, 0.1])
+def test_the_room_for_heavy_tailed_offsets_holds_by_itself_in_nearly_every_draw(heard_share):
+    layout, held = town(10, 6), []
+    for random in map(np.random.default_rng, range(40)):
+        model, values = KindModel(layout, layout.kinds[Kind.TEMPERATURE]), random.standard_t(1.5, 600)
+        never = random.permutation(600) < 173
+        model.observe(0, seen(values, never))
+        read = np.where(never | (random.random(600) > heard_share), np.nan, values)
+        given = np.flatnonzero(never), np.ones(173, bool), read, read
+        down, up = model.lasting._like_the_heard(1, *given)[0, :, CONFIDENCES.index(0.95)]
+        held.append(np.mean((-down <= values[never]) & (values[never] <= up)))
+    assert np.count_nonzero(np.array(held) < 0.93) <= 1
 
 
 def test_the_covariance_among_clusters_of_very_unequal_width_is_a_valid_one(monkeypatch):

@@ -67,13 +67,23 @@ class LastingErrors:
         if (unheard & sound).any():
             error = np.nan_to_num(real(np.array([KNOT_Z[:, None] * np.sqrt(field.variance)] * 2)))
             room = strangers.reach(members, unheard & sound, estimate, error, read, published)
-            usual = strangers.like_the_heard(
-                members, self._geometry, field.targets, unheard & sound, values, read
-            )
+            usual = self._like_the_heard(window, field.targets, unheard & sound, values, scale.forward(read))
             least = np.maximum(least, np.maximum(room, real(usual)))
         return replace(
             field, least=least if least.any() else None, likely_least=likely if likely.any() else None
         )
+
+    def _like_the_heard(
+        self, window: int, targets: Ints, unheard: Bools, values: Floats, read: Floats
+    ) -> Floats:
+        """A window may hear few of a slow network's sensors, so the others' last readings are asked too."""
+        given = self._members, self._geometry, targets, unheard
+        found, absent = strangers.like_the_heard(*given, values, read), np.flatnonzero(np.isnan(read))
+        if len(read) - len(absent) >= min(strangers.SAMPLE, len(absent)) or not self._history.rows:
+            return found
+        values, read = values.copy(), read.copy()
+        values[absent] = read[absent] = self._history.before(window, absent).last_heard(len(absent))
+        return np.maximum(found, strangers.like_the_heard(*given, values, read))
 
     def _stayed(self, stays: steps.Stays, field: PosteriorField, published: int) -> Floats:
         """(scopes, 2, KNOTS, targets), on the model's scale."""
@@ -81,7 +91,8 @@ class LastingErrors:
         found = np.array([stays.step + stays.sure * error] * 2)
         if members.spec.transform == "root":
             # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
-            found[DISTRICT, 0] = stays.step[0]
+            # So they count only up to `moved`, which the weather before the outage limits.
+            found[DISTRICT, 0] = stays.step[0] + stays.sure[0] * np.minimum(error, stays.moved[0])
         if not strength(members.spec):
             return found
         districts = len(np.unique(members.district[field.targets])) / max(published, 1)

@@ -31,6 +31,8 @@ UNFOUND = 3
 """Times the typical move: a greater step is found."""
 DOUBT, HIDDEN_MAX = 4, 2
 """The margin for a hidden step, in deviations of the cell's move. It is at most so many unfound ones."""
+REVERSAL_MIN = 2.5
+"""Times an unfound step: a smaller reversal takes nothing back."""
 BEFORE_S = 600
 """The typical move is the greatest in so long before the outage, or in as long as that has lasted."""
 SAMPLE = 200
@@ -93,9 +95,10 @@ def reach(
         whole = medians(means[(some - 1).clip(0)] - means[(older[some] + 1).clip(0, blocks[-1])])
         size = np.fmax(np.abs(middle), np.sign(middle) * whole)
         step, sure = np.fmax.reduce(share * size, axis=1, initial=0), share.max(axis=1)
-        # A sensor that stayed through a step and its reversal is back with the town.
+        # A sensor that stayed through a step and its reversal is back with the town. But it follows weather,
+        # which can pass for a small reversal.
         net = SIDES * np.take_along_axis(level, start[None], axis=0)
-        step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + unfound)
+        step = np.fmin(step, np.maximum(step - step[::-1], net).clip(0) + REVERSAL_MIN * unfound)
     first = np.minimum(older[recent, None], start)
     back = np.take_along_axis(level, first, axis=0) - level[recent]
     moved = np.minimum(np.fmax.reduce(SIDES[..., None] * back * since, axis=1, initial=0), unfound)

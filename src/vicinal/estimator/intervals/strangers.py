@@ -24,6 +24,9 @@ RELATIVE = 0.5
 """A concentration may also be off by this share of its level."""
 SIDES = np.array([-1.0, 1.0])[:, None]
 AROUND, SAMPLE = 7, 600
+RANK_ERRORS, TOLERATED, COUNTED_MIN = 1.5, 0.01, 150
+"""The heard and the strangers are both samples, so a tail's share is cut by so many of its standard errors,
+less what the promise tolerates on each side. Fewer strangers count as the last figure."""
 
 
 def like_the_heard(
@@ -31,7 +34,8 @@ def like_the_heard(
 ) -> Floats:
     """(scopes, 2, KNOTS, targets), on the model's scale: quantiles of how far heard sensors stand apart.
 
-    The kernel lacks the furthest, which are suspect, and so in `read` but not in `values`.
+    The kernel lacks the furthest, which are suspect, and so in `read` but not in `values`. Both are on the
+    model's scale too.
     """
     live, heard = np.flatnonzero(~np.isnan(values)), np.flatnonzero(~np.isnan(read))
     if len(live) <= AROUND:
@@ -39,9 +43,10 @@ def like_the_heard(
     heard = heard[:: len(heard) // SAMPLE + 1]
     near = nearest(geometry.tree, live, geometry.sites.xy[heard], AROUND + 1)[1]
     others = np.take_along_axis(near, np.argsort(near == heard[:, None], kind="stable")[:, :AROUND], 1)
-    apart = np.sort(members.scale.forward(read[heard]) - median(values[others].T))
+    apart = np.sort(read[heard] - median(values[others].T))
+    chance = np.sqrt(TAILS * (1 / len(heard) + 1 / max(int(strangers.sum()), COUNTED_MIN)))
     # The very furthest may be simply broken.
-    rank = (TAILS * len(heard)).astype(int).clip(1)
+    rank = ((TAILS - (RANK_ERRORS * chance - TOLERATED).clip(0)) * len(heard)).astype(int).clip(1)
     own = np.array([-apart[rank], apart[-1 - rank]]).clip(0)[:, :, None] * strangers
     district = members.district[targets]
     return np.array([own, own / np.sqrt(np.bincount(district, strangers).clip(1))[district]])
