@@ -72,10 +72,16 @@ def calls(run: Run, estimator: Estimator, standby: bool) -> Iterator[tuple[int, 
             yield step, "learn_step", time.process_time() - began_s
 
 
-def timed(*which) -> np.ndarray:
-    """(steps, 4): the core-seconds of each of `CALLS`, and of the longest step of learning."""
+def timed(*which, flap: float = 0) -> np.ndarray:
+    """(steps, 4): the core-seconds of each of `CALLS`, and of the longest step of learning.
+
+    With `flap`, there is no outage, and a new such share of the gateways is silent in each window.
+    """
     threadpool_limits(1)
     run, spent = cell(*which), np.zeros((HISTORY + WINDOWS, 4))
+    if flap:
+        gateway = run.layout.city.gateway
+        run.silent = (np.random.default_rng(0).random((len(run.mean), gateway.max() + 1)) < flap)[:, gateway]
     for step, name, core_s in calls(run, Estimator(run.layout), standby=False):
         spent[step, CALLS.index(name)] += core_s
         spent[step, 3] = max(spent[step, 3], core_s * (name == "learn_step"))

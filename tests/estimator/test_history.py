@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import town
+from tests.test_native import needs_extension
+from vicinal import native
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import BLOCKS, SPAN_MAX, History
 
@@ -77,3 +79,16 @@ def test_a_clusters_mean_does_not_jump_when_a_biased_member_leaves():
     np.testing.assert_allclose(
         history.columns(without)[sensors:], history.columns(values)[sensors:], atol=1e-5
     )
+
+
+@needs_extension
+def test_the_compiled_past_is_that_of_numpy(monkeypatch):
+    random, (history, sensors) = np.random.default_rng(0), fresh()
+    for window in range(100):
+        history.add(window, np.where(random.random(sensors) < 0.3, np.nan, random.normal(size=sensors)))
+    with pytest.raises(ValueError, match="no such row or column"):
+        history.before(100, np.array([history.total.shape[1]]))
+    asked = [(window, random.integers(sensors + 2, size=size)) for window in (0, 70, 100) for size in (0, 30)]
+    compiled = [vars(history.before(*each)) for each in asked]
+    monkeypatch.setattr(native, "compiled", None)
+    np.testing.assert_equal(compiled, [vars(history.before(*each)) for each in asked])

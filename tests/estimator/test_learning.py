@@ -151,3 +151,19 @@ def test_a_forgotten_drift_is_not_carried_into_the_estimate():
     assert not judge(layout, estimator.estimate(40, seen(values[40], silent)), values[40]).held.any()
     estimator.forget(np.flatnonzero(silent), 8)
     assert judge(layout, estimator.estimate(40, seen(values[40], silent)), values[40]).held.all()
+
+
+@pytest.mark.parametrize("flapping", [False, True])
+def test_solvers_are_built_ahead_only_for_a_silence_that_lasts(flapping):
+    layout = town(6, 8)
+    values = weather(layout, 26)
+    estimator = taught(layout, values[:20])
+    for window in range(20, 26):
+        heard = seen(values[window], layout.city.gateway == (window if flapping else 20))
+        estimator.estimate(window, heard)
+        estimator.observe(window, heard)
+    [model], prepared = estimator._models, []
+    model.by_kernel.prepare = lambda window, _: iter([prepared.append(window)]) if not prepared else iter(())
+    for _ in range(10):
+        estimator.learn_step()
+    assert prepared == ([] if flapping else [26])

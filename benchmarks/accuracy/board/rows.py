@@ -23,9 +23,9 @@ from vicinal.recording.folder import Recording
 from vicinal.recording.source import Source
 from vicinal.replay.scoring.verdict import COVERAGE_SLACK, ScoreReport, falls_short
 
-PARTS = ("campaign", "unseen", "stories", "worst", "real", "alerts", "faults", "cpu")
+PARTS = ("campaign", "unseen", "stories", "worst", "real", "alerts", "faults", "cpu", "national")
 SEEDS_APART = 10_000
-STORY_ROUNDS, WORST_ROUNDS, ALERT_ROUNDS, FAULT_ROUNDS = 10, 60, 2, 3
+STORY_ROUNDS, WORST_ROUNDS, ALERT_ROUNDS, FAULT_ROUNDS, NATIONAL_ROUNDS = 10, 60, 2, 3, 3
 SMOKE = next(rule.threshold for rule in DEFAULT_RULES if rule.name == "smoke")
 CLEAN = 35
 """In µg/m³ of PM2.5."""
@@ -51,11 +51,11 @@ def plan(part: str, first_seed: int, recordings: Path | None) -> Iterator[tuple]
     """Each run's name, function and arguments."""
     seed = first_seed + SEEDS_APART * PARTS.index(part)
     match part:
-        case "campaign":
-            for number, generator in enumerate(cases.SCENARIOS):
-                yield from (
-                    (each.name, _campaign, each) for each in cases.plan(generator, seed + 100 * number, 1)
-                )
+        case "campaign" | "national":
+            generators, rounds = (cases.SCENARIOS, 1) if part == "campaign" else ([part], NATIONAL_ROUNDS)
+            for number, generator in enumerate(generators):
+                planned = cases.plan(generator, seed + 100 * number, rounds)
+                yield from ((each.name, _campaign, part, each) for each in planned)
         case "unseen":
             towns = unseen.TOWNS.items()
             runs = [(name, event, size) for name, x in towns for event in unseen.EVENTS for size in x.holes]
@@ -99,8 +99,8 @@ def _scored(part: str, source: Source, timing: Timing) -> Row:
     )
 
 
-def _campaign(case: cases.Case) -> Row:
-    return _scored("campaign", case.source(), cases.TIMING)
+def _campaign(part: str, case: cases.Case) -> Row:
+    return _scored(part, case.source(), case.timing)
 
 
 def _unseen(town: str, event: str, gateways: int, seed: int) -> Row:
@@ -151,8 +151,10 @@ def _fault(fault: str, seed: int) -> Row:
 def _cpu(seed: int) -> Row:
     with tempfile.TemporaryDirectory() as folder:
         spent = 1e3 * million.timed(0, seed, Path(folder), 800)[million.PHASES["The outage"], :3].mean(axis=0)
+        flapping = 1e3 * million.timed(0, seed, Path(folder), 800, flap=0.025)[million.HISTORY :, :3]
     figures = {
         "Core-ms to estimate an outage's window of 40,000 sensors": float(spent[0]),
         "The same, with observing and learning": float(spent.sum()),
+        "All three, with a new 2.5% of gateways silent in each window": float(flapping.sum(axis=1).mean()),
     }
     return Row("cpu", figures=figures)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from vicinal import native
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.columnwise import accumulate, median, nanmean, zeroed
 from vicinal.estimator.covariance.geometry import Geometry
@@ -215,8 +216,14 @@ class History:
         blocks = max(bisect_right(self.edges, window) - 1, 0)
         rows = np.array(self.rows[:blocks][::-1], np.int64)
         edges = window + 1 - np.array(self.edges[: blocks + 1][::-1] or [window], np.int64)
-        count = self.count.take(columns, axis=1, mode="wrap")[rows].astype(np.float32)
-        return Past(edges, self.total.take(columns, axis=1, mode="wrap")[rows], count, self.fullest[rows])
+        if native.compiled:
+            total, count = np.empty((2, blocks, len(columns)), np.float32)
+            given = self.total, self.count, self.total.shape[1], rows, np.ascontiguousarray(columns, np.int64)
+            native.compiled.take_past(*given, total, count)
+        else:
+            total = self.total.take(columns, axis=1, mode="wrap")[rows]
+            count = self.count.take(columns, axis=1, mode="wrap")[rows].astype(np.float32)
+        return Past(edges, total, count, self.fullest[rows])
 
     def quiet_for(self, window: int) -> float:
         """Windows since the last data before this one, whatever has come after it. Infinite if none."""

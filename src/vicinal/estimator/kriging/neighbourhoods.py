@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
+from vicinal import native
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.halving import halve
 from vicinal.core.nearest import nearest_chosen
@@ -53,6 +54,13 @@ def nearest(tree: KDTree, chosen: Ints, places: Floats, count: int) -> tuple[Flo
     """(places, at most count): distances to the nearest points of `tree` that are `chosen`, and those."""
     if not len(chosen):
         return np.zeros((len(places), 0)), np.zeros((len(places), 0), np.int64)
+    if native.compiled:
+        shape, marked = (len(places), min(count, len(chosen))), np.zeros(tree.n, bool)
+        marked[chosen] = True
+        distance, index = np.empty(shape), np.empty(shape, np.int64)
+        places = np.ascontiguousarray(places, np.float64)
+        native.compiled.nearest(tree.indices, tree.data, marked, places, shape[1], distance, index)
+        return distance, index
     if len(chosen) < tree.n:
         if found := nearest_chosen(tree, chosen, places, count):
             return found

@@ -5,16 +5,14 @@ rises over the weather further out, plus that figure's error. Only the true sour
 trying many places needs no allowance.
 """
 
-from functools import cached_property
-
 import numpy as np
-from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.columnwise import nanmedian, zeroed
-from vicinal.estimator.covariance.geometry import Geometry, distinct, shallow_tree
+from vicinal.estimator.covariance.geometry import Geometry, distinct
 from vicinal.estimator.covariance.transforms import Scale
 from vicinal.estimator.history import History
+from vicinal.estimator.kriging.neighbourhoods import nearest
 
 NEAR, THINNED, LIVE_MIN = 16, 4, 4
 """So many live sensors test a source. As many again, of one in `THINNED`, show the weather further out."""
@@ -40,9 +38,9 @@ class Rises:
         self._window, self._read, self._live = window, read, live
         self._thinned = live[:: np.clip(len(live) // NEAR, 1, THINNED)]
 
-    @cached_property
-    def _trees(self) -> list[KDTree]:
-        return [shallow_tree(self.xy_m(each)) for each in (self._live, self._thinned)]
+    def _nearest(self, among: Ints, at_m: Floats, count: int) -> tuple[Floats, Ints]:
+        away, near = nearest(self._geometry.tree, among, at_m / self._geometry.spacing_m, count)
+        return away * self._geometry.spacing_m, near
 
     def xy_m(self, sensors: Ints) -> Floats:
         return np.asarray(self._geometry.sites.xy.take(sensors, axis=0) * self._geometry.spacing_m)
@@ -51,20 +49,20 @@ class Rises:
         """From the nearest live sensor."""
         if not len(self._live):
             return np.full(len(at_m), self._geometry.span * self._geometry.spacing_m)
-        return np.asarray(self._trees[0].query(at_m)[0])
+        return self._nearest(self._live, at_m, 1)[0][:, 0]
 
     def greatest(self, at_m: Floats, age: Floats, widths_m: Floats, stated: float) -> tuple[Floats, Floats]:
         """(widths, places): the greatest peak that passes. Then how far off the weather was taken."""
         if len(self._live) < LIVE_MIN:
             return np.full((len(widths_m), len(age)), 1e6 * stated), np.full(len(age), np.inf)
-        near_m, near = self._trees[0].query(at_m, min(NEAR, len(self._live)))
+        near_m, near = self._nearest(self._live, at_m, NEAR)
         # Places that lie within a source's width of each other have the same weather.
         _, first, cell = np.unique(
             at_m // widths_m[-1] @ (1 << 24, 1), return_index=True, return_inverse=True
         )
-        far_m, far = self._trees[1].query(at_m[first], min(NEAR, len(self._thinned)))
+        far_m, far = self._nearest(self._thinned, at_m[first], NEAR)
         beyond_m = far_m[cell, far.shape[1] // 2]
-        rise, sd = self._over_weather(self._live[near], self._thinned[far[cell]], age, stated)
+        rise, sd = self._over_weather(near, far[cell], age, stated)
 
         fading = (-0.5 / widths_m**2).astype(np.float32)[:, None, None]
         trace = np.exp((fading * np.square(near_m.T, dtype=np.float32, order="C")).clip(-30))
