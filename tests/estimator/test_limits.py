@@ -23,6 +23,24 @@ def shower(cooling_c):
     return town
 
 
+def pool(peak):
+    """It has a flat top, and ends in a step just inside the outage's rim, where a bell would have a tail."""
+    town = Town(np.random.default_rng(0), "pm25", 5, 8, QUICK, 60)
+    dark = town.gateway == DARK_GATEWAY
+    town.truth[dark] += peak * ((town.time_s - DARK_S) / 120).clip(0, 1)
+    town.silence(dark, DARK_S)
+    return town
+
+
+def blast(peak):
+    """It is whole in the second that the gateway dies, which is faster than the stated source."""
+    town = Town(np.random.default_rng(0), "pm25", 5, 8, QUICK, 36)
+    dark = town.gateway == DARK_GATEWAY
+    town.truth[np.flatnonzero(dark)[0]] += peak * (town.time_s >= DARK_S)
+    town.silence(dark, DARK_S)
+    return town
+
+
 def bonfire(peak):
     """Its smoke is at one place, and reaches no sensor. Those are over a kilometre apart."""
     town = Town(np.random.default_rng(0), "pm25", 5, 2, QUICK, 40)
@@ -45,7 +63,7 @@ def published(town):
     return replay.layouts[0], list(replay)
 
 
-@pytest.mark.parametrize(("story", "size"), [(shower, 4), (bonfire, 200)])
+@pytest.mark.parametrize(("story", "size"), [(shower, 4), (pool, 300), (blast, 300), (bonfire, 200)])
 def test_an_event_that_bounds_miss_has_the_inputs_of_a_calm_day_on_which_they_hold(story, size):
     case, twin = story(size), story(0)
     assert inputs(case) == inputs(twin)
