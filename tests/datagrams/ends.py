@@ -14,16 +14,19 @@ KID, SECRET = sender_id(PROOF), master_secret(b"a node's key", PROOF)
 
 
 class OneToken:
-    holder, in_force = "g", ("1",)
+    gateway, lasting, in_force = "g", True, ("1",)
 
     def secrets(self, kid):
-        return (PROOF, [Secret(SECRET, "1")]) if kid == KID and self.holder else ("", [])
+        return (PROOF, [Secret(SECRET, "1")]) if kid == KID and self.gateway else ("", [])
 
     def serials(self):
         return list(self.in_force)
 
-    def gateway_with(self, proof):
-        return self.holder if proof == PROOF else None
+    def revision(self):
+        return hash(self.gateway)
+
+    def holder(self, proof):
+        return self.gateway if proof == PROOF else None, self.lasting
 
 
 class Pair:
@@ -43,6 +46,7 @@ class Pair:
         self.node = OscoreServer(self.keyring, lambda *sending: self.sent.append(sending))
 
     def hear(self, data, source="here"):
+        self.node.follow_keys()
         return self.node.hear(data, source, self.now_s)
 
     def post(self, body, receipt=b"receipt", block=b""):

@@ -10,6 +10,7 @@ from vicinal.core import coap
 from vicinal.core.coap import CHANGED, UNAUTHORIZED, USE_HTTPS
 from vicinal.gateway.uplink import oscore_client
 from vicinal.gateway.uplink.oscore_client import Answer
+from vicinal.node.ingest import oscore_server
 from vicinal.node.ingest.oscore_server import CHALLENGE_S
 from vicinal.node.ingest.submission import DELAY_S_MAX, Arrival
 from vicinal.site.auth import ccm, oscore
@@ -23,7 +24,7 @@ def is_fresh(request, held_s):
 
 def test_a_copy_is_not_decrypted_and_gets_the_same_bytes_at_its_new_address(monkeypatch):
     pair = Pair()
-    monkeypatch.delattr(oscore.Context, "open_request")
+    monkeypatch.delattr(oscore_server, "opened")
     assert pair.hear(pair.last, "there") is None
     assert pair.sent[-1] == (pair.sent[-2][0], "there")
 
@@ -62,19 +63,21 @@ def test_only_a_new_context_or_a_long_silence_counts_as_a_return():
     assert [*returned, pair.hear(pair.gateway.request(b"report")).returned] == [False, True, False, True]
 
 
-def test_a_token_that_ends_is_refused_in_its_old_context_and_in_a_new_one():
+@pytest.mark.parametrize("by_overlap", [False, True])
+def test_a_token_that_ends_is_refused_in_its_old_context_and_in_a_new_one(by_overlap):
     pair = Pair()
-    pair.keyring.holder = None
+    if by_overlap:  # The credentials change when the overlap begins, and not when it ends.
+        pair.keyring.lasting, pair.keyring.revision = False, lambda: 7
+        assert pair.post(b"report").code == CHANGED
+    pair.keyring.gateway = None
     assert [pair.post(b"report") for _ in range(2)] == [REFUSAL] * 2
 
 
 def test_an_old_key_is_served_with_a_request_to_renew_until_it_is_revoked():
     pair = Pair()
     pair.keyring.in_force = "2", "1"
-    pair.node.follow_keys()
     assert pair.post(b"report") == Answer(CHANGED, b"receipt", renew=True)
     pair.keyring.in_force = ("2",)
-    pair.node.follow_keys()
     assert [pair.post(b"report") for _ in range(2)] == [REFUSAL] * 2
 
 
@@ -89,7 +92,6 @@ def test_a_forged_refusal_changes_nothing():
 def test_no_answer_is_over_three_times_its_request_or_too_long_for_the_path(body_bytes):
     pair = Pair()
     pair.keyring.in_force = "2", "1"
-    pair.node.follow_keys()
     for receipt_bytes in *range(1100), 2048, coap.BLOCKS_BYTES_MAX, coap.BLOCKS_BYTES_MAX + 1:
         receipt, got, block = random.randbytes(receipt_bytes), b"", None
         while block != b"":
@@ -147,6 +149,18 @@ def test_a_spoiled_datagram_is_taken_as_it_was_sent_or_not_at_all(seed):
         for answer, _ in pair.sent:
             ends |= {pair.gateway.hear(spoiled(answer, draw)), pair.gateway.hear(answer)}
     assert ends == {None, REFUSAL, Answer(UNAUTHORIZED, b""), Answer(CHANGED, b"receipt")}
+
+
+def test_the_usual_envelope_is_read_as_any_other_is():
+    pair, draw, usual = Pair(), random.Random(0), 0
+    for _ in range(20_000):
+        pair.gateway._number = draw.randrange(1 << draw.choice((8, 16, 20)))
+        whole = pair.gateway.request(bytes(draw.choice((0, 200, 1090))))
+        for data in whole, spoiled(whole, draw), whole[: draw.randrange(60)]:
+            if envelope := oscore_server._read_usual_envelope(data):
+                assert envelope == oscore_server._read_envelope(data)
+                usual += 1
+    assert usual > 15_000
 
 
 def test_a_holder_of_the_secret_cannot_break_the_node_with_what_it_seals(monkeypatch):

@@ -134,7 +134,7 @@ class DatagramServer:
         self._progress.fire()
 
     def _reply(self, request: Request[udp.Source], status: int, body: bytes) -> None:
-        if len(body) > request.envelope.room():
+        if len(body) > request.room:
             body = coap.compressed(body)
         self._oscore.answer(request, coap.code_of(status), body, now_s := monotonic())
         if now_s - self._waits_since_s > WAITS_S:

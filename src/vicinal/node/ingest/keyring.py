@@ -48,6 +48,12 @@ class NodeKeyring:
             self._follow_key()
         return [key.serial for key in self._keys if self._access.node_with(key.serial)]
 
+    def revision(self) -> int:
+        return self._access.revision
+
+    def holder(self, proof: str) -> tuple[str | None, bool]:
+        return self.gateway_with(proof), not self._access.has_an_end(proof)
+
     def _proof_of(self, kid: bytes) -> str:
         if self._revision != self._access.revision:
             self._revision, self._proofs = self._access.revision, {}

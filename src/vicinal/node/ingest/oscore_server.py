@@ -7,6 +7,7 @@ challenge that this process made, and each challenge begins one.
 import hmac
 import math
 import os
+import re
 from collections.abc import Callable
 from typing import Generic, Protocol, TypeVar
 
@@ -14,7 +15,15 @@ import msgspec
 
 from vicinal.core import coap
 from vicinal.site.auth.bearer import SENDER_ID_BYTES
-from vicinal.site.auth.oscore import CHALLENGE_HEAD, R2_BYTES, SHARE_BYTES, Context, cbor_bytes
+from vicinal.site.auth.oscore import (
+    CHALLENGE_HEAD,
+    R2_BYTES,
+    SHARE_BYTES,
+    Context,
+    Exchange,
+    cbor_bytes,
+    opened,
+)
 from vicinal.site.gateway_file import Secret
 
 AMPLIFICATION_MAX = 3
@@ -28,6 +37,15 @@ _BLOCK_BYTES = 1024, 512, 256
 _OVERHEAD_BYTES_MAX = 49
 """What an answer has beside its body."""
 _OUTER_OPTIONS = {coap.OSCORE, coap.URI_HOST, coap.URI_PORT}
+_USUAL_ENVELOPE = re.compile(
+    rb"(\x44\x02.{6})\x9d(?:\x15\x19(.)|\x16\x1a(..)|\x17\x1b(...))\x18(.{24})(.{7})\xff(?=.)", re.DOTALL
+).match
+"""As our gateways frame a request: head, Partial IV in one of three groups, ID Context and Sender ID."""
+_USUAL_POST = b"%c%b" % (coap.POST, coap.inner_options(b"", bytes(coap.ECHO_BYTES))[: -coap.ECHO_BYTES])
+_USUAL_BODY_AT = len(_USUAL_POST) + coap.ECHO_BYTES + 1
+_ANSWER = b"%%c%c%%b%b\xff%%b" % (coap.CHANGED, coap.oscore_option(b""))
+_Whole = tuple[int, bytes]
+"""An answer's code and body."""
 Source = TypeVar("Source")
 
 
@@ -38,7 +56,11 @@ class Keyring(Protocol):
     def serials(self) -> list[str]:
         """Those of the secrets that are in force, the newest first."""
 
-    def gateway_with(self, proof: str) -> str | None: ...
+    def revision(self) -> int:
+        """It changes with the credentials."""
+
+    def holder(self, proof: str) -> tuple[str | None, bool]:
+        """The token's gateway, and whether only a new `revision` can end the token."""
 
 
 class _Session(msgspec.Struct, gc=False):
@@ -46,6 +68,11 @@ class _Session(msgspec.Struct, gc=False):
     serial: str
     id_context: bytes
     context: Context
+    gateway: str = ""
+    admitted_in: int = -1
+    """The server's epoch in which its token and secret are known to stand."""
+    options_end: bytes = b""
+    """What its answers have after the Echo."""
     newest: int = -1
     """The sequence number of the last request that was taken."""
     copy: int = 0
@@ -54,8 +81,8 @@ class _Session(msgspec.Struct, gc=False):
     """To that request. Once it is set, the request's nonce is spent."""
     heard_s: float = -math.inf
     answered_s: float = -math.inf
-    whole: tuple[int, bytes] | None = None
-    """The code and body of an answer whose later blocks have yet to be asked for."""
+    whole: _Whole | None = None
+    """An answer whose later blocks have yet to be asked for."""
 
 
 class _Envelope(msgspec.Struct, gc=False):
@@ -65,17 +92,9 @@ class _Envelope(msgspec.Struct, gc=False):
     id_context: bytes
     kid: bytes
     sealed: bytes
-    size: int
-
-    def room(self) -> int:
-        """For the body of its answer."""
-        return min(coap.BODY_BYTES_MAX, AMPLIFICATION_MAX * self.size - _OVERHEAD_BYTES_MAX)
 
     def reply(self, code: int, rest: bytes = b"") -> bytes:
         return b"%c%c%b%b" % (coap.ACKNOWLEDGEMENT + len(self.head) - 4, code, self.head[2:], rest)
-
-    def protected_reply(self, option: bytes, sealed: bytes) -> bytes:
-        return self.reply(coap.CHANGED, coap.oscore_option(option) + coap.with_marker(sealed))
 
 
 class Request(msgspec.Struct, Generic[Source], gc=False):
@@ -86,7 +105,11 @@ class Request(msgspec.Struct, Generic[Source], gc=False):
     returned: bool
     """Whether it is the first of its context, or follows a silence."""
     source: Source
-    envelope: _Envelope
+    head: bytes
+    room: int
+    """For the body of its answer."""
+    number: int
+    exchange: Exchange
     session: _Session
 
 
@@ -97,18 +120,22 @@ class OscoreServer(Generic[Source]):
         self._challenges: dict[bytes, tuple[bytes, float]] = {}
         """Both are by Sender ID. A challenge is the K_HMAC of Appendix B.2.1, and when it was made."""
         self._echoes: dict[bytes, float] = {}
-        self._echo, self._echo_s = b"", -math.inf
+        self._echo = self._echo_option = b""
+        self._echo_s = -math.inf
+        self._epoch, self._revision, self._serials = 0, -1, list[str]()
         self.follow_keys()
 
     def follow_keys(self) -> None:
-        self._serials = self._keyring.serials()
+        """Call it before each round of requests."""
+        if (now := (self._keyring.serials(), self._keyring.revision())) != (self._serials, self._revision):
+            self._epoch, (self._serials, self._revision) = self._epoch + 1, now
 
     def hear(self, data: bytes, source: Source, came_s: float) -> Request[Source] | None:
         """The request, if it is new and authentic. A copy is not decrypted.
 
         It gets the same answer, unless that left after it came.
         """
-        if (envelope := _read_envelope(data)) is None:
+        if (envelope := _read_usual_envelope(data) or _read_envelope(data)) is None:
             return None
         session = self._sessions.get(envelope.kid)
         if session is None or session.id_context != envelope.id_context:
@@ -119,71 +146,97 @@ class OscoreServer(Generic[Source]):
             if session.answer and came_s >= session.answered_s and hash(data) == session.copy:
                 self._send(session.answer, source)
             return None
-        if (
-            gateway := self._keyring.gateway_with(session.proof)
-        ) is None or session.serial not in self._serials:
+        if session.admitted_in != self._epoch and not self._admit(session):
             self._sessions.pop(envelope.kid, None)
             self._send(envelope.reply(coap.UNAUTHORIZED), source)
             return None
-        if not (plain := session.context.open_request(envelope.piv, envelope.sealed)):
+        exchange = session.context.exchange(envelope.piv)
+        if not (plain := opened(session.context.client, exchange, envelope.sealed)):
             return None
         if session.newest < 0:
             self._sessions[envelope.kid] = session
             del self._challenges[envelope.kid]
+        room = min(coap.BODY_BYTES_MAX, AMPLIFICATION_MAX * len(data) - _OVERHEAD_BYTES_MAX)
+        returned = came_s - session.heard_s > RETURN_S
         request = Request(
-            gateway, b"", math.inf, came_s - session.heard_s > RETURN_S, source, envelope, session
+            session.gateway, b"", math.inf, returned, source, envelope.head, room, number, exchange, session
         )
         session.newest, session.copy, session.answer, session.heard_s = number, hash(data), b"", came_s
         whole, session.whole = session.whole, None
-        if (post := _read_post(plain)) is None:
-            self.answer(request, coap.BAD_OPTION, b"", came_s)
+        echo: bytes | None
+        if (
+            len(plain) > _USUAL_BODY_AT
+            and plain.startswith(_USUAL_POST)
+            and plain[_USUAL_BODY_AT - 1] == 0xFF
+        ):
+            echo, request.body = plain[len(_USUAL_POST) : _USUAL_BODY_AT - 1], plain[_USUAL_BODY_AT:]
+        elif (echo := self._read_post(request, plain, whole)) is None:
             return None
-        inner, request.body = post
-        if coap.BLOCK2 in inner and (block := int.from_bytes(inner[coap.BLOCK2])) >> 4:
-            self._answer_block(request, whole or (coap.USE_HTTPS, b""), block >> 4, 16 << block % 8, came_s)
-            return None
-        request.echo_age_s = came_s - self._echoes.get(inner.get(coap.ECHO, b""), -math.inf)
+        request.echo_age_s = came_s - self._echoes.get(echo, -math.inf)
         return request
+
+    def _admit(self, session: _Session) -> bool:
+        gateway, lasting = self._keyring.holder(session.proof)
+        if gateway is None or session.serial not in self._serials:
+            return False
+        session.gateway, session.admitted_in = gateway, self._epoch if lasting else -1
+        session.options_end = b"" if session.serial == self._serials[0] else coap.RENEW_AFTER_ECHO
+        return True
+
+    def _read_post(self, request: Request[Source], plain: bytes, whole: _Whole | None) -> bytes | None:
+        """Gives the request its body, and returns its Echo. Or else it answers the request."""
+        now_s = request.session.heard_s
+        try:
+            inner, request.body = coap.read_options(plain, 1)
+        except coap.Malformed:
+            inner = None
+        if inner is None or plain[0] != coap.POST or any(map(coap.is_critical, inner.keys() - {coap.BLOCK2})):
+            self.answer(request, coap.BAD_OPTION, b"", now_s)
+        elif (block := int.from_bytes(inner.get(coap.BLOCK2, b""))) >> 4:
+            self._answer_block(request, whole or (coap.USE_HTTPS, b""), block >> 4, 16 << block % 8, now_s)
+        else:
+            return inner.get(coap.ECHO, b"")
+        return None
 
     def answer(self, request: Request[Source], code: int, body: bytes, now_s: float) -> None:
         """Does nothing if the request has been answered, or its gateway has sent a later one."""
-        envelope, session = request.envelope, request.session
-        if session.answer or session.newest != int.from_bytes(envelope.piv):
+        if request.session.answer or request.session.newest != request.number:
             return
-        if len(body) <= (room := envelope.room()):
-            self._seal(request, code, b"", body, now_s)
+        if now_s - self._echo_s >= NEW_ECHO_S:
+            self._renew_echo(now_s)
+        if len(body) <= request.room:
+            self._seal(request, code, self._echo_option, body, now_s)
         else:
-            size = next((each for each in _BLOCK_BYTES if each <= room), _BLOCK_BYTES[0])
+            size = next((each for each in _BLOCK_BYTES if each <= request.room), _BLOCK_BYTES[0])
             self._answer_block(request, (code, body), 0, size, now_s)
 
     def _answer_block(
-        self, request: Request[Source], whole: tuple[int, bytes], number: int, size: int, now_s: float
+        self, request: Request[Source], whole: _Whole, number: int, size: int, now_s: float
     ) -> None:
         (code, body), at = whole, number * size
-        if size > request.envelope.room() or not at < len(body) <= coap.BLOCKS_BYTES_MAX:
-            self._seal(request, coap.USE_HTTPS, b"", b"", now_s)
+        if size > request.room or not at < len(body) <= coap.BLOCKS_BYTES_MAX:
+            self.answer(request, coap.USE_HTTPS, b"", now_s)
             return
         block = number << 4 | size.bit_length() - 5
         if at + size < len(body):
             request.session.whole, block = whole, block | coap.MORE_BLOCKS
-        self._seal(request, code, coap.uint(block), body[at : at + size], now_s)
+        self._seal(
+            request, code, coap.inner_options(coap.uint(block), self._echo), body[at : at + size], now_s
+        )
 
-    def _seal(self, request: Request[Source], code: int, block: bytes, body: bytes, now_s: float) -> None:
-        envelope, session = request.envelope, request.session
-        renew = coap.RENEW_AFTER_ECHO if session.serial not in self._serials[:1] else b""
-        options = coap.inner_options(block, self._echo_at(now_s)) + renew
-        plain = b"%c%b%b" % (code, options, coap.with_marker(body))
-        session.answer = envelope.protected_reply(b"", session.context.seal_answer(envelope.piv, plain))
+    def _seal(self, request: Request[Source], code: int, options: bytes, body: bytes, now_s: float) -> None:
+        session, head, (nonce, aad) = request.session, request.head, request.exchange
+        plain = (b"%c%b%b\xff%b" if body else b"%c%b%b%b") % (code, options, session.options_end, body)
+        sealed = session.context.server.encrypt(nonce, plain, aad)
+        session.answer = _ANSWER % (coap.ACKNOWLEDGEMENT + len(head) - 4, head[2:], sealed)
         session.answered_s = now_s
         self._send(session.answer, request.source)
 
-    def _echo_at(self, now_s: float) -> bytes:
-        if now_s - self._echo_s >= NEW_ECHO_S:
-            self._echo, self._echo_s = os.urandom(coap.ECHO_BYTES), now_s
-            self._echoes[self._echo] = now_s
-            while now_s - self._echoes[oldest := next(iter(self._echoes))] >= ECHO_S:
-                del self._echoes[oldest]
-        return self._echo
+    def _renew_echo(self, now_s: float) -> None:
+        self._echo, self._echo_s = os.urandom(coap.ECHO_BYTES), now_s
+        self._echo_option, self._echoes[self._echo] = coap.inner_options(b"", self._echo), now_s
+        while now_s - self._echoes[oldest := next(iter(self._echoes))] >= ECHO_S:
+            del self._echoes[oldest]
 
     def _meet(self, envelope: _Envelope, source: Source, now_s: float) -> _Session | None:
         """Appendix B.2. Challenges a request #1, or returns the session in which to try a request #2."""
@@ -202,14 +255,25 @@ class OscoreServer(Generic[Source]):
         elif hmac.compare_digest(id_context[:R2_BYTES], _r2(key, id_context[: R2_BYTES // 2])):
             return _Session(proof, secret.serial, id_context, context)
         r2 = _r2(key, os.urandom(R2_BYTES // 2))
-        plain = b"%c%b" % (coap.UNAUTHORIZED, coap.inner_options(b"", self._echo_at(now_s)))
+        if now_s - self._echo_s >= NEW_ECHO_S:
+            self._renew_echo(now_s)
+        plain = b"%c%b" % (coap.UNAUTHORIZED, self._echo_option)
         sealed = Context(secret.value, kid, r2 + id_context).seal_answer(envelope.piv, plain, 0)
-        self._send(envelope.protected_reply(CHALLENGE_HEAD + r2, sealed), source)
+        protected = coap.oscore_option(CHALLENGE_HEAD + r2) + coap.with_marker(sealed)
+        self._send(envelope.reply(coap.CHANGED, protected), source)
         return None
 
 
 def _r2(key: bytes, s2: bytes) -> bytes:
     return s2 + hmac.digest(key, s2, "sha256")[: R2_BYTES - len(s2)]
+
+
+def _read_usual_envelope(data: bytes) -> _Envelope | None:
+    """A quicker `_read_envelope`, for some of what that takes."""
+    if not (found := _USUAL_ENVELOPE(data)) or len(data) > coap.BYTES_MAX:
+        return None
+    head, short, middling, long, id_context, kid = found.groups()
+    return _Envelope(head, short or middling or long, id_context, kid, data[found.end() :])
 
 
 def _read_envelope(data: bytes) -> _Envelope | None:
@@ -231,7 +295,7 @@ def _read_envelope(data: bytes) -> _Envelope | None:
     if not named or option[1 + piv_bytes] != len(named) or not (id_context := _unwrapped(named)):
         return None
     piv, kid = option[1 : 1 + piv_bytes], option[-SENDER_ID_BYTES:]
-    return _Envelope(data[: 4 + token_bytes], piv, id_context, kid, sealed, len(data))
+    return _Envelope(data[: 4 + token_bytes], piv, id_context, kid, sealed)
 
 
 def _unwrapped(named: bytes) -> bytes:
@@ -240,14 +304,3 @@ def _unwrapped(named: bytes) -> bytes:
         return named
     endings = named[-SHARE_BYTES:], named[-_ID_CONTEXT_BYTES:]
     return next((each for each in endings if cbor_bytes(each) == named), b"")
-
-
-def _read_post(plain: bytes) -> tuple[dict[int, bytes], bytes] | None:
-    """The inner options and the body."""
-    try:
-        inner, body = coap.read_options(plain, 1)
-    except coap.Malformed:
-        return None
-    if plain[0] != coap.POST or any(map(coap.is_critical, inner.keys() - {coap.BLOCK2})):
-        return None
-    return inner, body

@@ -26,26 +26,31 @@ AES_CCM_16_128_128 = Algorithm(b"\x18\x1e", 16)
 
 def master_secret(node_key: bytes, proof: str) -> bytes:
     """What a node shares with the holder of a token. The proof alone will not do: revoked nodes know it."""
-    return _hkdf(node_key, b"", b"vicinal oscore " + proof.encode(), 32)
+    return _expand(_extract(node_key, b""), b"vicinal oscore " + proof.encode(), 32)
 
 
 def cbor_bytes(value: bytes) -> bytes:
     return b"%c%b" % (0x40 + len(value), value) if len(value) < 24 else b"\x58%c%b" % (len(value), value)
 
 
-def _hkdf(secret: bytes, salt: bytes, info: bytes, size: int) -> bytes:
-    """HKDF-SHA-256, for one block at most."""
-    return hmac.digest(hmac.digest(salt, secret, "sha256"), info + b"\1", "sha256")[:size]
+def _extract(secret: bytes, salt: bytes) -> bytes:
+    """HKDF-SHA-256's first step."""
+    return hmac.digest(salt, secret, "sha256")
+
+
+def _expand(prk: bytes, info: bytes, size: int) -> bytes:
+    """Its second, for one block at most."""
+    return hmac.digest(prk, info + b"\1", "sha256")[:size]
+
+
+Exchange = tuple[bytes, bytes]
+"""A request's nonce and additional data (section 5.4). Its answer takes both, but for a challenge."""
 
 
 class Context:
-    """A security context (section 3), of the client with the Sender ID `kid` and its server.
+    """A security context (section 3), of the client with the Sender ID `kid` and its server."""
 
-    An exchange is named by its request's Partial IV, `piv`. The answer takes the request's nonce, unless it
-    has a sequence number of its own.
-    """
-
-    __slots__ = ("_aad_head", "_client", "_client_nonce", "_server", "_server_nonce")
+    __slots__ = ("_aad_head", "_client_nonce", "_server_nonce", "client", "server")
 
     def __init__(
         self,
@@ -58,45 +63,47 @@ class Context:
     ) -> None:
         """Only the RFC's vectors need the last three."""
         named = (b"\xf6" if id_context is None else cbor_bytes(id_context)) + algorithm.cbor
-
-        def derive(sender: bytes, kind: bytes, size: int) -> bytes:
-            info = b"\x85%b%b%c%b%c" % (cbor_bytes(sender), named, 0x60 + len(kind), kind, size)
-            return _hkdf(secret, salt, info, size)
-
-        common_iv = int.from_bytes(derive(b"", b"IV", _NONCE_BYTES))
-        self._client, self._server = (
-            ccm.library().cipher(derive(sender, b"Key", 16), algorithm.tag_bytes)
+        prk, cipher = _extract(secret, salt), ccm.library().cipher
+        common_iv = int.from_bytes(_expand(prk, b"\x85\x40%b\x62IV\x0d" % named, _NONCE_BYTES))
+        self.client, self.server = (
+            cipher(
+                _expand(prk, b"\x85%b%b\x63Key\x10" % (cbor_bytes(sender), named), 16), algorithm.tag_bytes
+            )
             for sender in (kid, server_id)
         )
-        self._client_nonce, self._server_nonce = (
-            common_iv ^ (len(sender) << 96 | int.from_bytes(sender) << 40) for sender in (kid, server_id)
-        )
+        self._client_nonce = common_iv ^ (len(kid) << 96 | int.from_bytes(kid) << 40)
+        self._server_nonce = common_iv ^ (len(server_id) << 96 | int.from_bytes(server_id) << 40)
         self._aad_head = b"\x85\x01\x81" + algorithm.cbor + cbor_bytes(kid)
 
+    def exchange(self, piv: bytes) -> Exchange:
+        """Of the request with this Partial IV. No array here is long enough for CBOR's longer lengths."""
+        head, size = self._aad_head, len(piv)
+        return (
+            (self._client_nonce ^ int.from_bytes(piv)).to_bytes(_NONCE_BYTES),
+            b"\x83\x68Encrypt0\x40%c%b%c%b\x40" % (0x42 + len(head) + size, head, 0x40 + size, piv),
+        )
+
     def seal_request(self, piv: bytes, plain: bytes) -> bytes:
-        return self._client.encrypt(self._nonce(piv, None), plain, self._aad(piv))
+        nonce, aad = self.exchange(piv)
+        return self.client.encrypt(nonce, plain, aad)
 
     def open_request(self, piv: bytes, sealed: bytes) -> bytes | None:
-        return _opened(self._client, self._nonce(piv, None), sealed, self._aad(piv))
+        return opened(self.client, self.exchange(piv), sealed)
 
     def seal_answer(self, piv: bytes, plain: bytes, own_number: int | None = None) -> bytes:
-        return self._server.encrypt(self._nonce(piv, own_number), plain, self._aad(piv))
+        nonce, aad = self._of_answer(piv, own_number)
+        return self.server.encrypt(nonce, plain, aad)
 
     def open_answer(self, piv: bytes, sealed: bytes, own_number: int | None = None) -> bytes | None:
-        return _opened(self._server, self._nonce(piv, own_number), sealed, self._aad(piv))
+        return opened(self.server, self._of_answer(piv, own_number), sealed)
 
-    def _nonce(self, piv: bytes, own_number: int | None) -> bytes:
-        if own_number is None:
-            return (self._client_nonce ^ int.from_bytes(piv)).to_bytes(_NONCE_BYTES)
-        return (self._server_nonce ^ own_number).to_bytes(_NONCE_BYTES)
-
-    def _aad(self, piv: bytes) -> bytes:
-        """Section 5.4."""
-        return b"\x83\x68Encrypt0\x40" + cbor_bytes(b"%b%b\x40" % (self._aad_head, cbor_bytes(piv)))
+    def _of_answer(self, piv: bytes, own_number: int | None) -> Exchange:
+        nonce, aad = self.exchange(piv)
+        return nonce if own_number is None else (self._server_nonce ^ own_number).to_bytes(_NONCE_BYTES), aad
 
 
-def _opened(cipher: ccm.Cipher, nonce: bytes, sealed: bytes, aad: bytes) -> bytes | None:
+def opened(cipher: ccm.Cipher, exchange: Exchange, sealed: bytes) -> bytes | None:
     try:
-        return cipher.decrypt(nonce, sealed, aad)
+        return cipher.decrypt(exchange[0], sealed, exchange[1])
     except ccm.library().invalid_tag:
         return None

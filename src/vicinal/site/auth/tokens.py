@@ -125,7 +125,10 @@ class Access:
 
     def is_rotated(self, authorization: str | None) -> bool:
         """Whether this header's token has a time at which it ends."""
-        return bool((grant := self._grants.get(bearer_proof(authorization))) and grant.until_s)
+        return self.has_an_end(bearer_proof(authorization))
+
+    def has_an_end(self, proof: str) -> bool:
+        return bool((grant := self._grants.get(proof)) and grant.until_s)
 
     def refusal(self, role: Role, authorization: str | None) -> str:
         """Why this header is not admitted in that role."""
