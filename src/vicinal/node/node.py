@@ -127,7 +127,7 @@ class Node:
                 access,
                 self._routes,
                 member.resends,
-                lambda: self._server.crowded(),
+                lambda: self._server.crowded() or self._datagrams.crowded(),
                 member.witnesses.proof,
                 self._secret_for,
             ),

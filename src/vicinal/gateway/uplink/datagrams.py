@@ -38,7 +38,11 @@ class Challenged(Exception):
 
 
 class UseHttps(Exception):
-    """The batch or its receipt is too long, or the replica does not know the secret."""
+    """The replica does not know the secret, or the path cannot be used now."""
+
+
+class TooLong(UseHttps):
+    """The batch or its receipt is."""
 
 
 class _Path:
@@ -165,7 +169,7 @@ class Datagrams:
         padding = b"" if batch.reports or batch.schedule else _PADDING
         body = _encode(replace(batch, revoked=self._trust.digest, echo_held_s=held_s, padding=padding))
         if len(body) > coap.BODY_BYTES_MAX or not secret:
-            raise UseHttps
+            raise TooLong if secret else UseHttps
         exchanger = path.exchanger = path.exchanger or Exchanger(path.link, secret.value, self._sender)
         path.began_s = now_s
         try:
@@ -190,7 +194,7 @@ class Datagrams:
         if answer.code == coap.UNAUTHORIZED:
             raise Challenged
         if answer.code == coap.USE_HTTPS:
-            raise UseHttps
+            raise TooLong
         receipt = read_receipt(path.link, batch, coap.status_of(answer.code), coap.expanded(answer.body))
         self._trust.hear(receipt)
         self._drop_revoked()

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from typing import NamedTuple
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core import coap
 from vicinal.core.errors import Unavailable
+from vicinal.core.hedging import HEDGE_S_MAX
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
     FORMAT,
@@ -27,7 +29,7 @@ from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
-from vicinal.gateway.uplink.datagrams import Challenged, Silent, UseHttps
+from vicinal.gateway.uplink.datagrams import Challenged, Silent, TooLong, UseHttps
 from vicinal.gateway.uplink.http import LARGE_BYTES, LIVE_S, REQUEST_S_MAX, Link
 from vicinal.gateway.uplink.receipts import TurnedAway
 from vicinal.gateway.uplink.replica_selection import (
@@ -51,6 +53,8 @@ ORDER_GAP_S, LISTING_S = 1.0, 60.0
 UNJUDGED_S_MAX = 60.0
 """After so long without an answer the clock may have drifted, which is found out before any report goes."""
 CHALLENGES_MAX = 2
+SLOW_SPARE_S = 35.0
+"""After a late receipt for a datagram. A node cannot see a queue in the network, and so cannot tell of it."""
 
 
 class _Sent(NamedTuple):
@@ -118,6 +122,7 @@ class Uplink:
         link, due = self.link, [(each, Via.HTTPS) for each in self.link.unused()]
         if not link.sparing:
             link.trim(self.router.order()[:2])
+        if not link.sparing or link.datagrams.any_open():
             due += self._choice.to_probe()
         if (due := [each for each in dict.fromkeys(due) if each not in self._probing]) and not self._held():
             self._probing.update(due)
@@ -370,38 +375,41 @@ class Uplink:
         self, link: Link, replica: int, entries: list[Entry], urgent: bool, via: Via
     ) -> tuple[_Sent, Receipt] | None:
         """None if nothing may be sent. Each try has a batch of its own, so that its time is fresh."""
-        router, choice, datagrams, probing = self.router, self._choice, link.datagrams, via is Via.DATAGRAM
-        fits = sum(len(entry.report) for entry in entries) < coap.BODY_BYTES_MAX
-        gaps_s = partial(
-            router.resend_gaps_s, self._random.random(), bool(entries) or datagrams.is_open(replica)
-        )
-        patience_s = max(router.hedge_s(), 2 * router.patience_s)
-        for _ in range(1 + CHALLENGES_MAX if probing or (via is Via.BEST and fits) else 0):
-            if not (probing or choice.takes_datagram(replica)):
-                break
-            if not await datagrams.take_turn(replica, patience_s):
-                if choice.is_cheap(replica):
-                    break
-                return None
-            if not (sent := self._prepare(entries, urgent)) or (entries and not sent.entries):
-                return None
+        choice, datagrams = self._choice, link.datagrams
+        if via is Via.DATAGRAM or (via is Via.BEST and choice.takes_datagram(replica)):
             try:
-                return sent, await datagrams.post(replica, sent.batch, gaps_s)
-            except Challenged:
-                continue
+                return await self._by_datagram(link, replica, entries, urgent)
+            except TooLong:
+                choice.too_long_s = time.monotonic() if urgent else choice.too_long_s
             except UseHttps:
-                if datagrams.is_open(replica):
-                    fits = probing = False
-                elif urgent and choice.order()[0] != replica:
+                if via is Via.DATAGRAM or (urgent and choice.prefers_another(replica)):
                     return None
-                break
-        if probing:
-            return None
-        if urgent and not fits:
-            choice.too_long_s = time.monotonic()
-        await link.connect(replica, router.patience_s)
+                if datagrams.is_waiting(replica) and not choice.is_cheap(replica):
+                    return None
+        await link.connect(replica, self.router.patience_s)
         sent = self._prepare(entries, urgent)
         return (sent, await link.post(replica, sent.batch)) if sent else None
+
+    async def _by_datagram(
+        self, link: Link, replica: int, entries: list[Entry], urgent: bool
+    ) -> tuple[_Sent, Receipt] | None:
+        """Raises `UseHttps`."""
+        router, datagrams, was_open = self.router, link.datagrams, link.datagrams.is_open(replica)
+        if sum(len(entry.report) for entry in entries) > coap.BODY_BYTES_MAX:
+            raise TooLong
+        gaps_s = partial(router.resend_gaps_s, self._random.random(), known=bool(entries) or was_open)
+        for _ in range(1 + CHALLENGES_MAX):
+            has_turn = await datagrams.take_turn(replica, max(router.hedge_s(), 2 * router.patience_s))
+            if not has_turn or (was_open and not self._choice.takes_datagram(replica)):
+                break
+            if not (sent := self._prepare(entries, urgent)) or (entries and not sent.entries):
+                return None
+            with suppress(Challenged):
+                receipt = await datagrams.post(replica, sent.batch, gaps_s)
+                if time.monotonic() - sent.started_s > HEDGE_S_MAX and not self._choice.is_small():
+                    link.spare(SLOW_SPARE_S)
+                return sent, receipt
+        raise UseHttps
 
     def _prepare(self, entries: list[Entry], urgent: bool) -> _Sent | None:
         core = self._core

@@ -41,7 +41,7 @@ class TransportChoice:
 
     def is_cheap(self, replica: int) -> bool:
         """Whether HTTPS needs no handshake, or the nodes have so few gateways that all may make one."""
-        return self._is_small() or self._link.is_open(replica)
+        return self.is_small() or self._link.is_open(replica)
 
     def takes_datagram(self, replica: int) -> bool:
         """A path that is only in doubt is better than a costly handshake."""
@@ -54,6 +54,11 @@ class TransportChoice:
         if self.takes_datagram(order[0]) or self.is_cheap(order[0]):
             return order
         return sorted(order, key=lambda each: router.is_down(each) or not self.takes_datagram(each))
+
+    def prefers_another(self, replica: int) -> bool:
+        """Whether this replica would need a costly handshake, which the first one would not."""
+        first = self.order()[0]
+        return first != replica and not self.is_cheap(replica) and self.takes_datagram(first)
 
     def for_hedge(self, replica: int, unanswered: list[int]) -> Via:
         in_doubt = any(map(self._datagrams.is_waiting, unanswered)) or not self._datagrams.is_open(replica)
@@ -74,11 +79,14 @@ class TransportChoice:
         return replica if self._chance() * self._router.patience_s < allowed_s else None
 
     def to_probe(self) -> list[tuple[int, Via]]:
+        """Crowded nodes are called only by gateways that would leave them for a better replica."""
         link, datagrams = self._link, self._datagrams
         due = self._router.to_probe(time.monotonic())
         by_datagram = filter(
             self._may_probe, sorted({*filter(datagrams.is_open, due), *datagrams.to_probe()})
         )
+        if link.sparing:
+            return [(each, Via.DATAGRAM) for each in by_datagram if each < self._router.order()[0]]
         if any(map(self.takes_datagram, range(link.replicas))):
             due = self._beside_datagrams(due)
         by_https = (each for each in dict.fromkeys(due) if link.may_probe(each, self._router.patience_s))
@@ -94,7 +102,7 @@ class TransportChoice:
         """The replicas to probe over HTTPS: for a secret, as datagrams do not reach them, or as a standby."""
         link, router, datagrams, now_s = self._link, self._router, self._datagrams, time.monotonic()
         up = [each for each in router.order() if not router.is_down(each)]
-        both = self._is_small() or now_s - self.too_long_s < LONG_MEMORY_S
+        both = self.is_small() or now_s - self.too_long_s < LONG_MEMORY_S
         unkeyed = list(filter(datagrams.wants_secret, up))[:1]
         spare = [each for each in due if not datagrams.is_open(each)] + [
             each
@@ -109,7 +117,7 @@ class TransportChoice:
         ]
 
     def _may_call(self, patiences: int) -> bool:
-        return self._is_small() or self._chance() * patiences * self._router.patience_s < ASKED_EVERY_S
+        return self.is_small() or self._chance() * patiences * self._router.patience_s < ASKED_EVERY_S
 
-    def _is_small(self) -> bool:
+    def is_small(self) -> bool:
         return self._router.patience_s <= HEDGE_S_MIN

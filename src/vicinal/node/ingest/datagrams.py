@@ -23,6 +23,7 @@ from vicinal.node.ingest.submission import Arrival
 
 log = logging.getLogger(__name__)
 QUEUED_MAX = 100_000
+CROWDED_QUEUE_S, CROWDED_S = 2.5, 12.0
 WAITS_S = 40.0
 """The waits for receipts are added up over spans of this length."""
 
@@ -39,7 +40,7 @@ class DatagramServer:
         self._progress = Signal()
         self._waits = self._earlier_waits = 0, 0.0
         """How many were answered in this span and in the last, and their waits in all."""
-        self._waits_since_s = -math.inf
+        self._waits_since_s = self._crowded_s = -math.inf
         self.warnings: list[str] = []
         self.counters = Counter(link_datagrams=0, link_datagrams_taken=0, link_datagrams_shed=0)
 
@@ -53,6 +54,10 @@ class DatagramServer:
         if not count or monotonic() - self._waits_since_s > 3 * WAITS_S:
             return 0.0
         return datagram_hedge_s(patience_s, (total_s + earlier_s) / (count + earlier_count))
+
+    def crowded(self) -> bool:
+        """Whether datagrams have lately queued for so long that gateways' hedges would add to the queue."""
+        return monotonic() - self._crowded_s < CROWDED_S
 
     def listen(self, host: str, port: int) -> None:
         try:
@@ -117,6 +122,8 @@ class DatagramServer:
         arrivals: list[Arrival] = []
         self._next_round = None
         self._oscore.follow_keys()
+        if len(queue) > REQUESTS_AT_ONCE and now_s - queue[0][2] > CROWDED_QUEUE_S:
+            self._crowded_s = now_s
         while queue and len(arrivals) < REQUESTS_AT_ONCE and monotonic() < now_s + SLICE_S:
             data, source, read_s = queue.popleft()
             self._passed += 1
