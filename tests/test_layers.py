@@ -31,6 +31,7 @@ LAYERS = [
     "web",
     "client",
     "report",
+    "quality",
     "node",
     "admin",
     "replay",

@@ -48,12 +48,16 @@ class _Draft:
         for sums, each in zip(self.sums[capture.HEARD], heard, strict=True):
             np.add.at(sums, (hour[member], district), each[member])
 
-    def table(self, shared: Sequence[int] = ()) -> HourTable:
+    def table(self, windows: Ints, shared: Sequence[int] = ()) -> HourTable:
+        """`windows` has the length of each hour."""
         exact, mean, down, up, suspect = self._published
         measured = np.where(exact, mean, capture.measured(self.sums, self._kind.has_leq))
         whose = self._scope, self._kind.name, msgspec.msgpack.encode(self._ids.to_pylist())
         sums: dict[int, Floats] = {self._starts_s[at]: self.sums[:, at].copy() for at in shared}
-        return HourTable(*whose, self._starts_s, measured, mean, down, up, suspect > 0, sums)
+        share, _, published, _ = self.sums
+        due = published / windows[:, None]
+        heard = np.array([np.minimum(share, due), due]) if self._scope == "sensor" else None
+        return HourTable(*whose, self._starts_s, measured, mean, down, up, suspect > 0, sums, heard)
 
 
 def from_tallies(
@@ -75,7 +79,7 @@ def from_tallies(
             if scope == "sensor":
                 _add_heard(each, extents, draft, drafts.get(("district", each.channel)))
     shared = np.flatnonzero((extents[:, 0] < life[0]) | (extents[:, 1] > life[1])).tolist()
-    return (draft.table(shared) for draft in drafts.values())
+    return (draft.table(np.diff(extents)[:, 0], shared) for draft in drafts.values())
 
 
 def from_windows(run: Run, starts_s: list[int], confidence: float) -> Iterator[HourTable]:
@@ -98,7 +102,7 @@ def from_windows(run: Run, starts_s: list[int], confidence: float) -> Iterator[H
                 draft.sums[capture.HEARD, hour, owner] = heard = capture.heard(mean, share, is_leq(channel))
                 if districts := drafts.get(("district", channel)):
                     districts.add_members(index, rows[owner], hour, heard)
-    return (draft.table() for draft in drafts.values())
+    return (draft.table(np.ones(len(starts_s), int)) for draft in drafts.values())
 
 
 def _is_reported(index: Index, channel: int) -> bool:

@@ -26,6 +26,7 @@ from vicinal.recording.tables.times import format_time
 __all__ = ["Frame", "Outage", "Phase", "Recording"]
 
 ORIGIN = "import.toml"
+TABLES = "sensors", "readings", "drops", "outages", "phases"
 WINDOWS_MAX = 10_000_000
 UNSET_CLOCK_S_MAX, MODERN_S_MIN = 3e7, 1e9  # the years 1970 and 2001
 
@@ -58,10 +59,10 @@ class Recording:
             raise InputError(f"{path} is not a folder; a recording holds sensors.csv and readings.parquet")
         own_kinds = read_kinds(path / "kinds.toml") if (path / "kinds.toml").exists() else {}
         kinds = DEFAULT_KINDS.changed(own_kinds)
-        city = read_sensors(_table(path, "sensors") or path / "sensors.csv", kinds)
-        outages = read_outages(file, city) if (file := _table(path, "outages")) else []
-        phases = read_phases(file) if (file := _table(path, "phases")) else []
-        readings = _table(path, "readings")
+        city = read_sensors(find_table(path, "sensors") or path / "sensors.csv", kinds)
+        outages = read_outages(file, city) if (file := find_table(path, "outages")) else []
+        phases = read_phases(file) if (file := find_table(path, "phases")) else []
+        readings = find_table(path, "readings")
         if readings is None:
             raise InputError(f"{path} has neither readings.parquet nor readings.csv")
         span_s = read_span_s(readings)
@@ -72,7 +73,7 @@ class Recording:
                 f"{readings} runs from {format_time(span_s[0])} to {format_time(span_s[1])}; "
                 "remove the readings whose clock was not set"
             )
-        recording = cls(path, city, outages, phases, *span_s, readings, _table(path, "drops"), kinds)
+        recording = cls(path, city, outages, phases, *span_s, readings, find_table(path, "drops"), kinds)
         return recording.with_traits(city.traits) if mean_periods_s(city.traits).any() else recording
 
     def with_traits(self, traits: Ints) -> "Recording":
@@ -186,7 +187,7 @@ class Recording:
         return [text for count, text in zip((later, conflicting), texts, strict=True) if count]
 
 
-def _table(folder: Path, name: str) -> Path | None:
+def find_table(folder: Path, name: str) -> Path | None:
     suffixes = ["parquet"] * (name in ("readings", "drops")) + ["csv", "csv.gz"]
     found = [path for suffix in suffixes if (path := folder / f"{name}.{suffix}").exists()]
     if len(found) > 1:

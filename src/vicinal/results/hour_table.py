@@ -15,7 +15,7 @@ from vicinal.results.columns import Column, pack, rounded_up, unpack
 
 FORMAT = 1
 EDITION = 2
-"""Raise it with any change to what the tables hold, so that compacted days are built again."""
+"""Raise it when the tables' values change, so that compacted days are built again."""
 _ARRAYS = ("measured", "mean", "down", "up", "suspect")
 
 
@@ -38,6 +38,11 @@ class HourTable:
     suspect: Bools
     shared: dict[int, Floats] = field(default_factory=dict)
     """By the start of each hour that a recut divides: the cell's sums, as in `results.capture`."""
+    heard: Floats | None = None
+    """(2, hours, ids), for sensors: the readings that came, and those due in the published windows.
+
+    Both are shares of a whole hour's. Tables from before 0.4.0.dev3 have none.
+    """
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -53,6 +58,7 @@ class _Stored(msgspec.Struct, array_like=True):
     up: Column
     suspect: Column
     shared: dict[int, Column] = {}
+    heard: Column | None = None
 
 
 def joined(tables: Iterable[HourTable]) -> Iterator[HourTable]:
@@ -64,6 +70,8 @@ def joined(tables: Iterable[HourTable]) -> Iterator[HourTable]:
             name: np.concatenate([getattr(each, name) for each in alike]) for name in _ARRAYS
         }
         arrays["shared"] = {at_s: sums for each in alike for at_s, sums in each.shared.items()}
+        if heard := [each.heard for each in alike if each.heard is not None]:
+            arrays["heard"] = np.concatenate(heard, axis=1)
         yield replace(alike[0], starts_s=[at_s for each in alike for at_s in each.starts_s], **arrays)
 
 
@@ -90,6 +98,8 @@ def _stored(table: HourTable) -> _Stored:
     columns: Iterator[Any] = map(pack, (is_measured, measured, mean, *reach, table.suspect))
     stored = _Stored(table.scope, table.kind, table.ids, table.starts_s, *columns)
     stored.shared = {at_s: pack(sums) for at_s, sums in table.shared.items()}
+    if table.heard is not None:
+        stored.heard = pack(table.heard.astype(np.float16).view(np.uint16))
     return stored
 
 
@@ -99,6 +109,6 @@ def _table(stored: _Stored) -> HourTable:
     measured[~unpack(stored.is_measured)] = np.nan
     down, up, suspect = map(unpack, (stored.down, stored.up, stored.suspect))
     shared = {at_s: unpack(sums) for at_s, sums in stored.shared.items()}
-    return HourTable(
-        stored.scope, stored.kind, stored.ids, stored.starts_s, measured, mean, down, up, suspect, shared
-    )
+    heard = None if stored.heard is None else unpack(stored.heard).view(np.float16).astype(np.float32)
+    whose = stored.scope, stored.kind, stored.ids
+    return HourTable(*whose, stored.starts_s, measured, mean, down, up, suspect, shared, heard)

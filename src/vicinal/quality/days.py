@@ -1,0 +1,156 @@
+"""A network's hourly readings, a day at a time, from a recording or from a site's nodes."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+from zoneinfo import ZoneInfo
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vicinal.client.client import Client
+from vicinal.client.hours import HourFetcher
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import limits_of
+from vicinal.core.city import EARTH_RADIUS_M
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.timing import DAY_S, HOUR_S
+from vicinal.quality.neighbours import median
+from vicinal.recording.folder import Recording
+from vicinal.recording.rows import read_readings
+from vicinal.results.capture import CAPTURE_MIN
+from vicinal.results.hour_table import HourTable
+from vicinal.schema.cells import Cells
+
+HOURS = DAY_S // HOUR_S
+SENSOR_HOURS_MAX = 500_000_000
+"""Of a recording, whose rows may come in any order, and so are summed in memory."""
+
+
+@dataclass(frozen=True)
+class Network:
+    """Every array has one entry for each sensor and kind."""
+
+    kinds: Kinds
+    ids: pa.Array
+    kind: Ints
+    district: pa.Array
+    is_evidence: Bools
+    lat: Floats
+    lon: Floats
+
+    @classmethod
+    def of_recording(cls, recording: Recording) -> "Network":
+        city = recording.city
+        ids, districts = pa.array(city.sensor_ids), pa.array(city.district_ids).take(city.district)
+        return cls(recording.kinds, ids, city.kind, districts, city.is_evidence, city.lat, city.lon)
+
+    @classmethod
+    def of_site(cls, site: Cells, listed: pa.Table) -> "Network":
+        """`listed` is what `Client.sensors` gives."""
+        names = pa.array([kind.name for kind in site.kinds])
+        codes = np.array([kind.code for kind in site.kinds])[pc.index_in(listed["kind"], names).to_numpy()]
+        ids, districts = (listed[name].combine_chunks() for name in ("id", "district"))
+        is_evidence = pc.equal(listed["role"], "evidence").to_numpy()
+        position = (listed[name].to_numpy() for name in ("lat", "lon"))
+        return cls(Kinds(tuple(site.kinds)), ids, codes, districts, is_evidence, *position)
+
+    def __len__(self) -> int:
+        return len(self.kind)
+
+    def xyz_m(self, rows: Ints) -> Floats:
+        """Positions in space, since no flat map keeps distances across a country."""
+        lat, lon = np.radians(self.lat[rows]), np.radians(self.lon[rows])
+        return np.asarray(
+            EARTH_RADIUS_M
+            * np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+        )
+
+    def kind_names(self, rows: Ints) -> pa.Array:
+        codes, which = np.unique(self.kind[rows], return_inverse=True)
+        return pa.array([self.kinds[code].name for code in codes.tolist()], pa.string()).take(which)
+
+    def rows_of(self, code: int, ids: pa.Array) -> Ints:
+        """Where each of these ids has that kind, or -1."""
+        own = np.flatnonzero(self.kind == code)
+        return np.asarray(np.append(own, -1)[pc.index_in(ids, self.ids.take(own)).fill_null(-1).to_numpy()])
+
+
+class Day(NamedTuple):
+    """A day of UTC. Arrays are (hours, sensors)."""
+
+    start_s: int
+    mean: Floats
+    """Of the readings that came. NaN if they were too few."""
+    heard: Floats
+    due: Floats
+    """The readings that came, and those that should have, as shares of a whole hour's."""
+
+
+def recorded_days(recording: Recording) -> Iterator[Day]:
+    """Where the list states no period, a sensor is due as many readings as in its median hour."""
+    city, first_s = recording.city, recording.start_s // DAY_S * DAY_S
+    hours = -((first_s - recording.end_s) // DAY_S) * HOURS
+    if hours * len(city) > SENSOR_HOURS_MAX:
+        raise InputError(
+            f"{recording.path} has {hours:,} hours of {len(city):,} sensors, and the most is "
+            f"{SENSOR_HOURS_MAX:,} in all; remove any readings with a wrong clock, or split it"
+        )
+    total, count = np.zeros((2, hours, len(city)), np.float32)
+    low, high = limits_of(recording.kinds)[city.kind].T
+    for rows in read_readings(recording.readings_file, city, True, recording.kinds):
+        possible = (low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])
+        at = (rows.time_us[possible] // 1_000_000 - first_s) // HOUR_S, rows.sensor[possible]
+        np.add.at(total, at, rows.value[possible])
+        np.add.at(count, at, np.float32(1))
+    usual = np.nan_to_num(median(np.where(count > 0, count, np.nan), 0), nan=1)
+    expected = np.where(city.period_s > 0, HOUR_S / city.period_s.clip(1, HOUR_S), usual)
+    starts_s = first_s + HOUR_S * np.arange(hours)
+    within = (recording.start_s < starts_s + HOUR_S) & (starts_s < recording.end_s)
+    for first in range(0, hours, HOURS):
+        day = slice(first, first + HOURS)
+        heard = np.minimum(count[day] / expected, 1)
+        mean = total[day] / np.where(heard >= CAPTURE_MIN, count[day], np.nan)
+        yield Day(
+            int(starts_s[first]), mean, heard, np.broadcast_to(within[day, None], heard.shape).astype(float)
+        )
+
+
+def published_days(
+    client: Client, site: Cells, network: Network, start_s: float, end_s: float
+) -> Iterator[Day]:
+    """Every day that the two times touch, from the first with any results. Suspect hours have no mean."""
+
+    @lru_cache(maxsize=4 * len(site.cells) * len(site.kinds))
+    def rows_of(kind: str, ids: bytes) -> Ints:
+        code = next(each.code for each in site.kinds if each.name == kind)
+        return network.rows_of(code, pa.array(msgspec.msgpack.decode(ids), pa.string()))
+
+    starts_s, begun = range(int(start_s // DAY_S * DAY_S), int(end_s), DAY_S), False
+    hours = [
+        [(at_s, at_s + HOUR_S) for at_s in range(s, min(s + DAY_S, int(end_s)), HOUR_S)] for s in starts_s
+    ]
+    fetched = HourFetcher(client, site, ZoneInfo("UTC"), CONFIDENCE_DEFAULT).read(hours)
+    for day_s, tables in zip(starts_s, fetched, strict=True):
+        if begun := begun or bool(tables):
+            # The spare column takes the sensors that have left the list.
+            arrays = np.zeros((3, HOURS, len(network) + 1), np.float32)
+            arrays[0] = np.nan
+            for table in tables:
+                if table.scope == "sensor":
+                    _enter(arrays, day_s, table, rows_of(table.kind, table.ids))
+            yield Day(day_s, *arrays[..., :-1])
+
+
+def _enter(arrays: Floats, day_s: int, table: HourTable, rows: Ints) -> None:
+    mean, heard, due = arrays
+    at = np.ix_((np.array(table.starts_s) - day_s) // HOUR_S, rows)
+    mean[at] = np.where(table.suspect, np.nan, table.measured)
+    if table.heard is not None:
+        heard[at] += table.heard[0]
+        due[at] += table.heard[1]

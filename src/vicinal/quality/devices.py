@@ -1,0 +1,119 @@
+"""The table of `vicinal devices`: when each sensor was last heard, its week's capture, and its drift."""
+
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vicinal.client.client import Client
+from vicinal.core.arrays import Floats
+from vicinal.core.timing import HOUR_S
+from vicinal.quality.days import HOURS, Day, Network
+from vicinal.quality.drift import OWN_DAYS_MIN, WEEK, DriftCheck
+from vicinal.quality.neighbours import NEAR_M, NEIGHBOURS_MIN
+from vicinal.results.capture import CAPTURE_MIN
+from vicinal.schema.limits import IDS_MAX
+
+DRIFTING = "moved", "far"
+UNTOLD = {
+    "sparse": f"the network is too sparse, with under {NEIGHBOURS_MIN} others within {NEAR_M // 1000} km",
+    "unlike_neighbours": "their neighbours are too unlike them to show a change",
+    "too_few_hours": "they and their neighbours have too few hours this week",
+    "learning": f"that takes {OWN_DAYS_MIN} days of readings before this week",
+}
+BY_WINDOW_S = 2 * HOUR_S
+"""A sensor that was heard this lately has its last window looked up. Of the others, the hour will do."""
+
+
+class Devices:
+    def __init__(self, network: Network, days: Iterable[Day]) -> None:
+        self._network = network
+        self.last_heard_s = np.full(len(network), np.nan)
+        """The start of the last hour, or window, with a reading."""
+        self._week = deque[Floats](maxlen=WEEK)
+        # A station is another instrument than the cheap sensors around it.
+        alike = network.kind.astype(int) * 2 + network.is_evidence
+        self._checks = [
+            (rows, DriftCheck(network.kinds[network.kind.item(rows[0])], network.xyz_m(rows)))
+            for rows in (np.flatnonzero(alike == each) for each in np.unique(alike))
+        ]
+        for day in days:
+            self._add(day)
+
+    def _add(self, day: Day) -> None:
+        heard = (day.heard > 0) | ~np.isnan(day.mean)
+        last_s = day.start_s + HOUR_S * (HOURS - 1 - heard[::-1].argmax(axis=0))
+        self.last_heard_s = np.where(heard.any(axis=0), last_s, self.last_heard_s)
+        self._week.append(np.array([day.heard.sum(axis=0), day.due.sum(axis=0)]))
+        for rows, check in self._checks:
+            check.add(day.mean[:, rows])
+
+    def look_up_windows(self, client: Client, newest: pa.Table) -> None:
+        """Takes the last hours heard down to their windows. `newest` has every sensor's newest average."""
+        self._note_heard(newest)
+        end_s = pc.max(newest["window_end"]).as_py().timestamp()
+        start_s = (end_s - BY_WINDOW_S) // HOUR_S * HOUR_S
+        in_newest = self.last_heard_s >= pc.min(newest["window_start"]).as_py().timestamp()
+        hours_s = np.where(in_newest, np.nan, self.last_heard_s)
+        for hour_s in np.unique(hours_s[hours_s >= start_s]).astype(int).tolist():
+            ids = self._network.ids.filter(hours_s == hour_s).unique().to_pylist()
+            query = {"from": hour_s, "to": min(hour_s + HOUR_S, int(end_s)), "stat": "avg"}
+            for first in range(0, len(ids), IDS_MAX):
+                for page in client.history_pages("sensor", ids[first : first + IDS_MAX], **query):
+                    self._note_heard(page)
+
+    def _note_heard(self, results: pa.Table) -> None:
+        results = results.filter(pc.field("observed") > 0)
+        for kind in self._network.kinds:
+            own = results.filter(pc.field("kind") == kind.name)
+            rows = self._network.rows_of(kind.code, own["id"].cast(pa.string()))
+            starts_s = own["window_start"].to_numpy().astype("datetime64[s]").astype(np.float64)
+            np.fmax.at(self.last_heard_s, rows[rows >= 0], starts_s[rows >= 0])
+
+    def table(self) -> pa.Table:
+        network = self._network
+        reason = np.empty(len(network), object)
+        ratio, difference = np.full((2, 2, len(network)), np.nan)
+        for rows, check in self._checks:
+            level, change, reason[rows] = check.result()
+            if check.neighbours.by_ratio:
+                ratio[:, rows] = np.exp([level, change])
+            else:
+                difference[:, rows] = level, change
+        heard, due = sum(self._week, np.zeros((2, len(network))))
+        drifting = np.isin(reason, DRIFTING)
+        return pa.table(
+            {
+                "sensor_id": network.ids,
+                "kind": network.kind_names(np.arange(len(network))),
+                "district_id": network.district,
+                "last_heard": _nullable(self.last_heard_s).cast(pa.int64()).cast(pa.timestamp("s", "UTC")),
+                "capture": _nullable(heard / np.where(due > 0, due, np.nan)),
+                "drifting": pa.array(drifting, mask=~drifting & (reason != "steady")),
+                "drift_reason": pa.array(reason, pa.string()),
+                "ratio": _nullable(ratio[0]),
+                "ratio_change": _nullable(ratio[1]),
+                "difference": _nullable(difference[0]),
+                "difference_change": _nullable(difference[1]),
+            }
+        )
+
+
+def summary(table: pa.Table) -> Iterator[str]:
+    unheard = table.filter(pc.field("capture") == 0).num_rows
+    weak = table.filter((pc.field("capture") > 0) & (pc.field("capture") < CAPTURE_MIN)).num_rows
+    yield (
+        f"Of {table.num_rows:,} sensors, {unheard:,} were not heard this week, "
+        f"and {weak:,} more sent under {CAPTURE_MIN:.0%} of their readings."
+    )
+    counts = Counter(table["drift_reason"].to_pylist())
+    yield f"{sum(counts[each] for each in DRIFTING):,} have drifted, and {counts['steady']:,} have not."
+    for reason, meaning in UNTOLD.items():
+        if counts[reason]:
+            yield f"Of {counts[reason]:,} it cannot be told, as {meaning}."
+
+
+def _nullable(values: Floats) -> pa.Array:
+    return pa.array(values.astype(np.float64).round(3), from_pandas=True)

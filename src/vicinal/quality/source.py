@@ -1,0 +1,87 @@
+"""Opens a folder that is either a recording or a site."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from vicinal.client.client import Client
+from vicinal.client.export import confirmed_cells
+from vicinal.core.errors import InputError
+from vicinal.core.timing import DAY_S
+from vicinal.quality.days import Day, Network, published_days, recorded_days
+from vicinal.quality.devices import Devices
+from vicinal.quality.drift import LOOKED_AT_DAYS
+from vicinal.recording.folder import TABLES, Recording, find_table
+from vicinal.recording.tables.table import Mistakes, column_name, read_rows
+from vicinal.site import paths
+
+
+class Recorded:
+    def __init__(self, folder: Path) -> None:
+        self._recording = Recording.open(folder)
+        self.network = Network.of_recording(self._recording)
+
+    def days(self, count: int | None) -> Iterator[Day]:
+        """The last `count`, or all."""
+        start_s = 0 if count is None else self._recording.end_s - count * DAY_S
+        return (day for day in recorded_days(self._recording) if day.start_s >= start_s)
+
+    def label(self, name: str) -> dict[str, str]:
+        """Each device's value in this column of the list."""
+        path = find_table(self._recording.path, "sensors")
+        assert path
+        rows = read_rows(path, ["sensor_id", column_name(name)], Mistakes(path))
+        return {sensor: value for _, (sensor, value) in rows}
+
+    def devices(self) -> Devices:
+        return Devices(self.network, self.days(LOOKED_AT_DAYS))
+
+
+class Published:
+    DAYS = 180
+    """How many it gives, unless it is told."""
+
+    def __init__(self, client: Client) -> None:
+        self._client, self._site, self._listed = client, confirmed_cells(client), client.sensors()
+        self.network = Network.of_site(self._site, self._listed)
+        self._newest = client.window(scope="sensor", stat="avg")
+
+    def days(self, count: int | None) -> Iterator[Day]:
+        end_s = pc.max(self._newest["window_end"]).as_py().timestamp()
+        start_s = end_s - ((count or self.DAYS) - 1) * DAY_S
+        return published_days(self._client, self._site, self.network, start_s, end_s)
+
+    def label(self, name: str) -> dict[str, str]:
+        if name not in self._site.labels:
+            raise InputError(
+                f"the site has no label {name!r}; keep that column with `vicinal apply --labels`"
+            )
+        values = pc.map_lookup(self._listed["labels"], pa.scalar(name), "first").fill_null("")
+        return dict(zip(self.network.ids.to_pylist(), values.to_pylist(), strict=True))
+
+    def devices(self) -> Devices:
+        devices = Devices(self.network, self.days(LOOKED_AT_DAYS))
+        devices.look_up_windows(self._client, self._newest)
+        return devices
+
+
+@contextmanager
+def opened(folder: Path, timeout_s: float) -> Iterator[Recorded | Published]:
+    if (folder / paths.SETTINGS).exists():
+        with Client.for_site(folder, timeout_s) as client:
+            yield Published(client)
+    else:
+        yield Recorded(folder)
+
+
+def check_output(out: Path, suffix: str, folder: Path) -> None:
+    """Raises `InputError` now, rather than after the work, or in place of replacing a recording's table."""
+    if out.suffix.lower() != suffix:
+        raise InputError(f"--out must end in {suffix}, unlike {out}")
+    if not out.parent.is_dir():
+        raise InputError(f"there is no folder {out.parent} to write {out.name} in")
+    if out.parent.resolve() == folder.resolve() and out.stem in TABLES:
+        raise InputError(f"{out} is a name for one of the folder's own tables; choose another")

@@ -1,0 +1,94 @@
+"""`vicinal devices`: drift in a seeded town, and silence on read services."""
+
+import csv
+from datetime import datetime
+
+import numpy as np
+import pytest
+
+from tests.admin.editing import decide
+from tests.api.rig import DARK, START_S, Rig
+from tests.api.test_recuts import WITHOUT_S9
+from tests.archive.past import vicinal
+from tests.quality.town import CHEAP, HYGROMETERS, SENSORS, Town
+from vicinal.core.timing import Timing
+from vicinal.quality.devices import Devices
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+def judged(town):
+    return Devices(town.network, town.days()).table()
+
+
+def flagged(town):
+    table = judged(town).to_pylist()
+    return {(row["sensor_id"], row["kind"]): row["drift_reason"] for row in table if row["drifting"]}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_only_the_sensors_that_left_their_neighbours_are_flagged(seed):
+    town, since = Town.make(seed), slice(50 * 24, None)
+    town.readings[since, CHEAP] *= 0.6
+    assert not flagged(town)
+    town.readings[since, [5, 6]] *= 1.3, 0.7
+    town.readings[:, 7] *= 2.2
+    town.readings[since, SENSORS + 8] += 10
+    moved = dict.fromkeys([("s5", "pm25"), ("s6", "pm25"), ("s8", "humidity")], "moved")
+    assert flagged(town) == moved | {("s7", "pm25"): "far"}
+    assert judged(town)["ratio_change"][6].as_py() == pytest.approx(0.7, abs=0.05)
+
+
+def test_it_says_when_it_cannot_tell():
+    def reasons(town):
+        table = judged(town)[CHEAP]
+        assert table["drifting"].null_count == SENSORS
+        return set(table["drift_reason"].to_pylist())
+
+    assert reasons(Town.make(0, days=14)) == {"learning"}
+    assert reasons(Town.make(0, size_degrees=30)) == {"sparse"}
+    town = Town.make(0)
+    town.readings[-6 * 24 :] = np.nan
+    assert reasons(town) == {"too_few_hours"}
+
+
+def test_a_sensor_whose_days_vary_widely_is_not_called_steady():
+    town = Town.make(1)
+    town.readings[:, 5] *= np.exp(np.tile([-0.4, -0.2, 0, 0.2, 0.4], 15)).repeat(24)
+    assert judged(town)["drift_reason"][5].as_py() == "unlike_neighbours"
+
+
+def listed(folder, out):
+    done = vicinal("devices", folder, "--out", out)
+    assert done.returncode == 0 and not done.stderr, done.stderr
+    rows = csv.DictReader(out.read_text(encoding="utf-8-sig").splitlines(keepends=True))
+    return {(row["sensor_id"], row["kind"]): row for row in rows}
+
+
+def heard(row):
+    last = row["last_heard"] and datetime.fromisoformat(row["last_heard"]).timestamp() - START_S
+    return last, float(row["capture"])
+
+
+def test_a_recording_gives_each_sensors_last_hour_and_capture(tmp_path):
+    town = Town.make(2, days=9)
+    town.readings[-42:, 4], town.readings[:, HYGROMETERS.start + 4] = np.nan, np.nan
+    rows = listed(town.record(tmp_path / "town"), tmp_path / "devices.csv")
+    found = [heard(rows[key]) for key in (("s3", "pm25"), ("s4", "pm25"), ("s4", "humidity"))]
+    assert found == [(215 * 3600, 1), (173 * 3600, 0.75), ("", 0)]
+
+
+@pytest.mark.parametrize(("dark_from", "end", "last_minute"), [(4, 10, 3), (95, 130, 94), (95, 250, 60)])
+def test_a_site_gives_the_last_window_heard_across_an_edit_and_a_recut(tmp_path, dark_from, end, last_minute):
+    rig, first = Rig(tmp_path / "site", timing=Timing(60, 6)), START_S // 60
+    if end > 80:
+        decide(rig.site, first + 50, WITHOUT_S9)
+        decide(rig.site, first + 80, recut=True)
+    with rig:
+        for minutes, silent in (range(80), []), (range(80, dark_from), []), (range(dark_from, end), [DARK]):
+            if windows := [first + each for each in minutes if silent or each < dark_from]:
+                rig.publish(windows, silent=silent)
+        rows = listed(rig.site.path, tmp_path / "devices.csv")
+    assert heard(rows["s10", "pm25"]) == (60 * last_minute, pytest.approx(dark_from / end, abs=0.002))
+    assert heard(rows["'=1+1", "noise"]) == (60 * (end - 1), 1)
+    assert len(rows) == (35 if end > 80 else 36)
