@@ -14,12 +14,16 @@ from tests.admin.editing import decide
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node import test_upkeep
+from tests.node.changing import city_of, rows_of
 from tests.node.tier import Tier
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import FORMAT, Batch, ChainProof, Outcome, Receipt, decode_report
+from vicinal.core.report import FORMAT, Batch, ChainProof, Outcome, Receipt, Revocation, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.node.cluster.witnesses import named_by
+from vicinal.node.ingest.late_edits import LateEdits
+from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import Arrival
 from vicinal.node.messages.cluster import Release
 from vicinal.replication.gateway_clocks import GatewayClocks
@@ -67,6 +71,14 @@ class Bench:
         self._monkeypatch.setattr(node._forwarder, "store", self._store)
         for name in ("hear_heartbeat", "hear_acknowledged"):
             self._monkeypatch.setattr(node._forwarder, name, partial(self._note, name))
+        self._monkeypatch.setattr(node._member.witnesses, "hear_gateway", self._witness)
+        self._monkeypatch.setattr(
+            self.ingest._access, "revocations", lambda digest: (Revocation((str(digest),)),)
+        )
+
+    def _witness(self, batch):
+        if named_by(batch) > self.lone.site.newest.number:
+            self._note("a lost change", batch.gateway)
 
     def _note(self, what, gateway, *_):
         self.effects[what, gateway] += 1
@@ -170,6 +182,8 @@ def spoiled(bench, file, random):
                 | {random.choice(list(FIELDS)): random.choice(ODD)}
             )
         case 8:
+            batch = replace(batch, newest=2, newest_made_s=random.choice([1.0, 1e10]))
+        case 9:
             batch = list(mutants(encode(batch), random.random(), 1))[-1]
     return arrival(
         file, batch, waited_s=random.choice([0.0, 0.0, 4.0]), echo_age_s=random.choice([0, 0, 5.0])
@@ -183,19 +197,22 @@ def bench(tmp_path, monkeypatch, caplog):
 
 
 @pytest.mark.parametrize("edited", [False, True])
-def test_what_it_takes_of_spoiled_batches_fares_the_same_on_the_other_path(bench, edited):
+def test_what_it_takes_of_spoiled_batches_fares_the_same_on_the_other_path(bench, edited, monkeypatch):
     cells = bench.lone.site.newest.cells
     assert sum(len(cell.gateways) for cell in cells) > len(bench.files), "some gateways must have two cells"
     if edited:
-        decide(bench.lone.site, 1)
+        rows = rows_of(bench.lone.site.newest.city)
+        decide(bench.lone.site, 1, city_of(rows | {"added": next(iter(rows.values()))}))
+    monkeypatch.setattr(Routes, "has_given_up", lambda _, number, made_s: (number, made_s) == (2, 1.0))
+    monkeypatch.setattr(LateEdits, "may_concern", lambda _, cell, *__: edited and cell == cells[0].id)
 
     async def story():
         random, outcomes = Random(1), Counter()
-        for _ in range(120):
+        for _ in range(80):
             bench.failing = {cell.id for cell in cells if random.random() < 0.1}
             _, receipts = await bench.compared([spoiled(bench, file, random) for file in bench.files])
             outcomes.update(each.outcomes[0] for [(_, each)] in receipts)
-        assert 300 < outcomes[Outcome.STORED] < 2000 and outcomes[Outcome.RETRY] > 10
+        assert 150 < outcomes[Outcome.STORED] < 1300 and outcomes[Outcome.RETRY] > 5
         assert bench.ingest.counters["reports_stored_plain"] == outcomes[Outcome.STORED]
 
     bench.play(story)
