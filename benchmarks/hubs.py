@@ -10,7 +10,6 @@ import argparse
 import asyncio
 import os
 import shutil
-import signal
 import socket
 import sys
 import tempfile
@@ -123,7 +122,7 @@ def readings_reported(path: Path) -> int:
 def start(stack: ExitStack, cores: list[int], *command: object) -> psutil.Process:
     process = psutil.Popen(list(map(str, command)), preexec_fn=lambda: os.sched_setaffinity(0, cores))
     stack.callback(process.wait)
-    stack.callback(process.send_signal, signal.SIGKILL)
+    stack.callback(lambda: process.is_running() and process.kill())
     return process
 
 
@@ -140,7 +139,7 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> None
     os.sched_setaffinity(0, cores[2:])
     mosquitto = start(stack, cores[2:], shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-p", broker_port)
     command = sys.executable, __file__, "--devices", options.devices, "--site", site, "--hub"
-    first, _ = start(stack, cores[:2], *command, "h1"), start(stack, cores[2:], *command, "h2")
+    first, twin = start(stack, cores[:2], *command, "h1"), start(stack, cores[2:], *command, "h2")
     began_s = time.monotonic()
     while True:
         with suppress(OSError):
@@ -155,6 +154,11 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> None
         sending, seen = asyncio.create_task(asyncio.to_thread(send, options, port, seconds)), []
         while not sending.done():
             await asyncio.sleep(1)
+            if options.wipe and len(seen) == seconds // 2:
+                twin.kill()
+                twin.wait()
+                shutil.rmtree(paths.hub_data(site, "h2"))
+                start(stack, cores[2:], *command, "h2")
             seen.append(await asyncio.to_thread(metrics_of, hubs[0].port))
         return sending.result(), seen
 
@@ -173,6 +177,7 @@ def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> None
     print(f"readings: {confirmed * len(KINDS.specs):,} confirmed, {reported:,} reported")
     print(f"a message: hub {1e6 * hub_s / confirmed:.1f} µs, broker {1e6 * broker_s / confirmed:.1f} µs")
     print(f"a message: {log_bytes / confirmed:.0f} B kept, {written / confirmed:.0f} B written")
+    print(f"seconds with no twin to take over: {sum(not each['safe_to_stop'] for each in seen)}")
     print(f"at most: {peak} MiB, {behind_s:.2f} s behind, {delay_s:.2f} s from a close to its last report")
 
 
@@ -188,6 +193,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--by", choices=["mqtt", "http"], default="mqtt")
     parser.add_argument("--undated", action="store_true")
+    parser.add_argument("--wipe", action="store_true", help="Kill the twin halfway, and empty its disk.")
     parser.add_argument("--site", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--hub", help=argparse.SUPPRESS)
     if (options := parser.parse_args()).hub:

@@ -25,7 +25,7 @@ def test_a_message_that_needs_a_unit_waits_on_disk_and_counts_once_that_is_set_o
     world.publish("d0", temperature=50, metric=False)
     world.publish("d1", temperature=68, metric=False, time=START_S)
     world.run(4)
-    assert not world.nodes.results and "2 messages wait" in world.hubs["h1"].core.streams.needs()[0]
+    assert not world.nodes.results and "2 messages wait" in world.hubs["h1"].core.streams.unread.needs()[0]
     for fields in {"tmp": Field("temperature", unit="°F")}, {"temperature": Field(unit="°F")}:
         world.inputs = inputs_of(fields=fields)
         for hub in world.hubs.values():
@@ -34,7 +34,7 @@ def test_a_message_that_needs_a_unit_waits_on_disk_and_counts_once_that_is_set_o
             world.run(3)
     assert world.means("temperature") == {("d0", 1): 10, ("d1", 0): 20}
     assert {each[0] for each in world.nodes.results.values()} == {1}
-    assert not any(hub.core.streams.needs() or hub.disk.held(0) for hub in world.hubs.values())
+    assert not any(hub.core.streams.unread.needs() or hub.disk.held(0) for hub in world.hubs.values())
 
 
 def test_a_hub_that_hears_late_of_an_edit_counts_the_new_device_and_reports_the_moved_one_in_its_new_group():

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 
+import psutil
 import pytest
 
 from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto, needs_rabbitmq
@@ -60,7 +61,7 @@ SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM}
 
 
 @needs_mosquitto
-def test_a_hub_answers_any_request_and_outlasts_a_damaged_log(tmp_path):
+def test_a_hub_answers_any_request_and_outlasts_a_full_disk_and_a_damaged_log(tmp_path):
     with Mosquitto(tmp_path) as broker, Network(tmp_path / "site", country(8), broker.port, TIMING) as net:
         net.tier.start()
         net.start()
@@ -86,6 +87,14 @@ def test_a_hub_answers_any_request_and_outlasts_a_damaged_log(tmp_path):
         assert [each[:3] for each in answers.split(b"HTTP/1.1 ")[1:5]] == [b"202", b"422", b"200", b"400"]
         assert net.metrics("h1")["messages_total"] == 3
         assert "already running" in vicinal("hub", net.site.path, "--id", "h1", code=2)
+
+        process, unlimited = psutil.Process(net.hubs["h1"].pid), psutil.RLIM_INFINITY
+        process.rlimit(psutil.RLIMIT_FSIZE, (1, unlimited))
+        assert post(body)[0] == 503
+        until(lambda: net.ask("h2", "/safe-to-stop")[0] == 503)
+        process.rlimit(psutil.RLIMIT_FSIZE, (unlimited, unlimited))
+        until(lambda: post(body)[0] == 202)
+        net.await_twins()
 
         net.kill("h1", signal.SIGTERM)
         (paths.hub_data(net.site.path, "h1") / log.NAME).write_bytes(b"damaged" * 1000)

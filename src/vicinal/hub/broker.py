@@ -28,9 +28,8 @@ BUFFER_BYTES_MAX = 16 << 20
 MESSAGES_AT_ONCE = 2000
 RETRY_S_MIN, RETRY_S_MAX = 0.2, 2.0
 UNCONFIRMED_TICKS_MAX = 8
-FIRST_WAIT_S, LATER_WAIT_S = 30.0, 2.0
-"""A new session subscribes once it can date what comes, or else after this long. The first is for a site's
-first start, before which no hub has promised anything."""
+FIRST_WAIT_S = 30.0
+"""A hub with no past and no session subscribes once it can date what comes, or else after this long."""
 FEW_IN_FLIGHT = 100
 HANGUPS_MAX = 2
 """Some brokers hang up on a client that uses a topic which it may not. Then it does without that."""
@@ -82,7 +81,7 @@ class _Connection(asyncio.Protocol):
                 self.transport.resume_reading()
                 self._acknowledge_at_once()
         found: list[mqtt5.Packet] = []
-        rest, read = self._rest, mqtt5.read if type(self.version) is packets.Version5 else self.version.read
+        rest, read = self._rest, self.version.read
         self._is_starved = False
         try:
             for _ in range(most):
@@ -131,6 +130,7 @@ class Session:
         self._owed: list[int] = []
         """The packets that have been read, and are to be acknowledged with the next commit."""
         self._sealed: tuple[_Connection | None, list[int]] = None, []
+        self._is_first = core.is_new
         self._hangups = {_STATES: 0, _TICKS: 0}
         self._most_owed = self._overflows = 0
         self.trouble = f"it has not reached the MQTT broker at {self._address} yet"
@@ -170,7 +170,7 @@ class Session:
                 raise
         if isinstance(answer, mqtt5.ConnAckPacket) and not answer.reason_code.value:
             self._core.streams.connected(self.name, answer.session_present, self._now())
-            self._has_session = answer.session_present
+            self._is_first &= not answer.session_present
             return connection
         connection.transport.abort()
         if not isinstance(answer, mqtt5.ConnAckPacket):
@@ -221,7 +221,7 @@ class Session:
                     await connection.lost.wait()
 
     def _subscribe(self, connection: _Connection, open_s: float) -> None:
-        wait_s = 0 if self._has_session else FIRST_WAIT_S if self._core.is_new else LATER_WAIT_S
+        wait_s = FIRST_WAIT_S if self._is_first else 0
         if self._tick.serial >= UNCONFIRMED_TICKS_MAX - 1 and self._stream.ticked_s < self._stream.opened_s:
             wait_s = 0
         may_tick = self._hangups[_TICKS] < HANGUPS_MAX or open_s > _TOPIC_RETRY_S
@@ -319,7 +319,7 @@ class Session:
         if answer.reason_codes[0].value >= mqtt5.SubAckReasonCode.UNSPECIFIED_ERROR.value:
             self._fail(f"refuses the topic {self._broker.topic!r}")
             return
-        self._stream.ticks.is_subscribed, self.trouble = True, ""
+        self._stream.ticks.is_subscribed, self._is_first, self.trouble = True, False, ""
         if not answer.reason_codes[0].value:
             text = "grants only QoS 0, so it keeps nothing while this hub is away"
             self._core.notices.tell(f"{self.name} qos", f"the MQTT broker at {self._address} {text}")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from vicinal.core.report import SKEW_S_MAX, Receipt
 from vicinal.gateway.clock import JUMP_S, Clock
+from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import Notices
 from vicinal.hub.filing import Now
@@ -25,12 +26,12 @@ class HubClock:
         self._by_nodes = boot == basis.boot and abs(origin_s - basis.origin_s) < JUMP_S
         """Whether the nodes have agreed with it, perhaps in an earlier process of this boot."""
         self._by_twin = self._is_refuted = False
-        self._seen_s, self._awake_s, self._woke_s = _elapsed_s(), 0.0, -math.inf
+        self._seen_s, self._awake_s, self._woke_s = elapsed_s(), 0.0, -math.inf
         self.pauses = 0
 
     def now(self) -> Now:
         """Call it often, and before anything is dated."""
-        step_s = (seen_s := _elapsed_s()) - self._seen_s
+        step_s = (seen_s := elapsed_s()) - self._seen_s
         self._seen_s, self._awake_s = seen_s, self._awake_s + min(step_s, STEP_S_MAX)
         if step_s > PAUSE_S:
             self.pauses, self._woke_s = self.pauses + 1, seen_s
@@ -44,7 +45,7 @@ class HubClock:
 
     def may_have_waited(self) -> bool:
         """Whether what is read now may have come long ago."""
-        now_s = _elapsed_s()
+        now_s = elapsed_s()
         return now_s - self._seen_s > PAUSE_S or now_s - self._woke_s < WAKING_S
 
     @property
@@ -83,7 +84,3 @@ class HubClock:
         if is_proved != self._by_nodes:
             self._by_nodes, basis = is_proved, self._clock.basis
             self._memo.write((basis.boot, basis.origin_s) if is_proved else ("", 0.0))
-
-
-def _elapsed_s() -> float:
-    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))

@@ -164,6 +164,8 @@ class HubCore:
         return entry
 
     def _unfit(self, reached_s: float, now: Now) -> str:
+        if self.is_stopping:
+            return "it is stopping"
         if not now.is_proved:
             return "its clock is not confirmed"
         if reached_s < now.wall_s - BEHIND_S:

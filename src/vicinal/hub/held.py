@@ -1,5 +1,6 @@
 """What a hub has acknowledged to a broker and cannot file yet, as it is kept in the log."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -9,6 +10,9 @@ import numpy as np
 from vicinal.core.errors import Damaged
 from vicinal.hub.log import Log
 from vicinal.hub.readings import Heard, compressed, decompressed
+
+UNREAD_BYTES_MAX = 256 << 20
+_BRIEF_BYTES = 500
 
 
 class Undated(msgspec.Struct, array_like=True, tag="undated"):
@@ -67,6 +71,44 @@ class Brief(NamedTuple):
     need: str
     messages: int
     size: int
+
+
+class Unreads:
+    """The `Brief` of each `Unread` in the log, by its id. There may be very many that need a setting."""
+
+    def __init__(self) -> None:
+        self.strangers: dict[int, Brief] = {}
+        self.needy: dict[int, Brief] = {}
+        """In the order in which they were held."""
+        self._waiting: Counter[str] = Counter()
+        self._needs: dict[str, str] = {}
+        """Both are by source."""
+        self._bytes = 0
+
+    def __contains__(self, number: int) -> bool:
+        return number in self.strangers or number in self.needy
+
+    @property
+    def is_full(self) -> bool:
+        return self._bytes > UNREAD_BYTES_MAX
+
+    def add(self, number: int, brief: Brief) -> None:
+        (self.needy if brief.need else self.strangers)[number] = brief
+        self._bytes += brief.size + _BRIEF_BYTES
+        if brief.need:
+            self._waiting[brief.source] += brief.messages
+            self._needs[brief.source] = brief.need
+
+    def discard(self, number: int) -> None:
+        if brief := self.strangers.pop(number, None) or self.needy.pop(number, None):
+            self._bytes -= brief.size + _BRIEF_BYTES
+            self._waiting[brief.source] -= brief.messages if brief.need else 0
+
+    def needs(self) -> list[str]:
+        """Says how many messages wait for a setting, and for which."""
+        return [
+            f"{count:,} messages wait: {self._needs[source]}" for source, count in (+self._waiting).items()
+        ]
 
 
 _decode = msgspec.msgpack.Decoder(Undated | Unread).decode

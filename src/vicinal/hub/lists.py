@@ -153,7 +153,9 @@ class Lists:
         self.dating = MeanDating(self._terms, timing)
         self.mean_keys = np.unique(np.array([self.keys.get(each, 0) for each in self.dating.names], np.int64))
         """The `device_key` of each device that has given means."""
-        self._index = lru_cache(INDEXES_KEPT)(self._make_index)
+        terms, groups, keys = given.terms, self._groups, self.keys
+        # It must not refer to `self`, or a country's old lists would wait for the garbage collector.
+        self._index = lru_cache(INDEXES_KEPT)(lambda at: Index([*groups[at].values()], terms[at].kinds, keys))
 
     def _check_keys(self) -> None:
         for at in np.flatnonzero(np.diff(self._ordered) == 0)[:1].tolist():
@@ -193,9 +195,6 @@ class Lists:
 
     def index_at(self, window: int) -> Index:
         return self._index(place_of(window, self._terms))
-
-    def _make_index(self, place: int) -> Index:
-        return Index(list(self._groups[place].values()), self.given.terms[place].kinds, self.keys)
 
     @property
     def kinds(self) -> Kinds:

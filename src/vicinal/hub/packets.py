@@ -3,6 +3,7 @@
 Version 3.1.1, which has no properties, is for brokers that lack version 5.
 """
 
+import re
 from collections.abc import Iterable
 
 import mqtt5
@@ -12,6 +13,8 @@ IN_FLIGHT_MAX = 60_000
 """Not 65,535: that is the default and so is not sent, and Mosquitto then allows its own 20."""
 SESSION_S = 7 * 86_400
 QOS = mqtt5.QoS.AT_LEAST_ONCE
+TOPIC_CHARACTERS_MAX = 16_000
+_NOT_IN_TOPICS = re.compile("[\0#+]")
 _CONNACK, _PUBLISH, _SUBACK = 2, 3, 9
 _REFUSALS = (
     mqtt5.ConnAckReasonCode.SUCCESS,
@@ -47,7 +50,15 @@ class Version5:
 
     def read(self, data: memoryview) -> tuple[mqtt5.Packet, int]:
         """A packet and its size. Raises `IndexError` until all of it has come, and `ValueError`."""
-        return mqtt5.read(data)
+        try:
+            return mqtt5.read(data)
+        except (IndexError, KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:  # The library panics over text that is not UTF-8.
+            if data[0] >> 4 != _PUBLISH:
+                raise ValueError(str(error)) from None
+        body, size = _body_of(data)
+        return _message(data[0], body, has_properties=True), size
 
 
 class Version3(Version5):
@@ -67,19 +78,41 @@ class Version3(Version5):
         return _packet(0x32, _text(topic) + number.to_bytes(2) + payload)
 
     def read(self, data: memoryview) -> tuple[mqtt5.Packet, int]:
-        """It gives the packet an empty list of properties, which makes it one of version 5."""
-        length, start = data[1] & 0x7F, 2
-        while data[start - 1] & 0x80:
-            length, start = length | (data[start] & 0x7F) << 7 * (start - 1), start + 1
-        if len(body := data[start : start + length].tobytes()) < length:
-            raise IndexError
-        if (sort := data[0] >> 4) == _CONNACK:
+        (body, size), sort = _body_of(data), data[0] >> 4
+        if sort == _PUBLISH:
+            return _message(data[0], body, has_properties=False), size
+        if sort == _CONNACK:
             code = _REFUSALS[min(body[1], len(_REFUSALS) - 1)]
-            return mqtt5.ConnAckPacket(session_present=bool(body[0] & 1), reason_code=code), start + length
-        if sort in (_PUBLISH, _SUBACK):
-            at = 2 if sort == _SUBACK else 2 + int.from_bytes(body[:2]) + 2 * bool(data[0] & 6)
-            body = b"%b\0%b" % (body[:at], body[at:])
-        return mqtt5.read(memoryview(_packet(data[0], body)))[0], start + length
+            return mqtt5.ConnAckPacket(session_present=bool(body[0] & 1), reason_code=code), size
+        body = b"%b\0%b" % (body[:2], body[2:]) if sort == _SUBACK else body
+        return super().read(memoryview(_packet(data[0], body)))[0], size
+
+
+def _length_at(data: memoryview | bytes, at: int) -> tuple[int, int]:
+    """A length, and where what it measures begins."""
+    length = shift = 0
+    while data[at] & 0x80:
+        length, shift, at = length | (data[at] & 0x7F) << shift, shift + 7, at + 1
+    return length | data[at] << shift, at + 1
+
+
+def _body_of(data: memoryview) -> tuple[bytes, int]:
+    length, start = _length_at(data, 1)
+    if start + length > len(data):
+        raise IndexError
+    return data[start : start + length].tobytes(), start + length
+
+
+def _message(first: int, body: bytes, has_properties: bool) -> mqtt5.PublishPacket:
+    """It takes any topic and skips any properties, since a broker would send a refused one again for ever."""
+    end = 2 + int.from_bytes(body[:2])
+    topic = _NOT_IN_TOPICS.sub("?", body[2:end].decode(errors="replace"))[:TOPIC_CHARACTERS_MAX] or "?"
+    number, start = (int.from_bytes(body[end : end + 2]), end + 2) if first & 6 else (0, end)
+    if has_properties:
+        start = sum(_length_at(body + b"\0", min(start, len(body))))
+    if not number:
+        return mqtt5.PublishPacket(topic, body[start:], retain=bool(first & 1))
+    return mqtt5.PublishPacket(topic, body[start:], qos=QOS, packet_id=number, retain=bool(first & 1))
 
 
 def acknowledgements(numbers: Iterable[int]) -> bytes:

@@ -14,6 +14,7 @@ from vicinal.gateway.inputs.frames import FrameMemory
 from vicinal.gateway.inputs.missing_kinds import MissingKinds
 from vicinal.gateway.inputs.parsers import Parser, parser_of
 from vicinal.gateway.inputs.readings import Message, Parsed
+from vicinal.gateway.inputs.receiver import MISSING_KIND, REFUSED, UNREADABLE
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings
 from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.notices import Notices, Tally
@@ -21,10 +22,7 @@ from vicinal.hub.lists import Lists
 from vicinal.hub.readings import Heard
 from vicinal.hub.templates import Templates, subject_of
 
-REFUSED = "messages had readings that were refused"
 UNLISTED = "times a message named a device that is not on the hubs' list"
-UNREADABLE = "messages could not be read"
-MISSING_KIND = "times a listed kind was not found"
 _WITH_FRAMES = "chirpstack", "tts"
 _DIGIT = re.compile(rb"\d")
 

@@ -18,11 +18,11 @@ from vicinal.gateway.inputs import forms, requests
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.connections import Connections, listeners
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX
+from vicinal.gateway.inputs.receiver import REFUSED
 from vicinal.gateway.inputs.settings import Inputs, PostSettings
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.claims import tag_of
 from vicinal.hub.core import heading
-from vicinal.hub.parsing import REFUSED
 from vicinal.hub.posting import Post
 from vicinal.site.settings import authority, is_loopback
 
@@ -139,6 +139,8 @@ class _Caller(asyncio.Protocol):
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, body: bytes) -> None:
+        if self._is_ending or not self._endpoint:
+            return  # Only a caller that has shown the token may fill memory.
         self._size += len(body)
         if self._size <= MESSAGE_BYTES_MAX:
             self._body.append(body)
@@ -169,11 +171,8 @@ class _Caller(asyncio.Protocol):
         else:
             key = self._headers.get(b"idempotency-key")
             self._answers.append(answer := list[bytes]())
-            self._is_ending, self._use.is_busy, self._use.has_token = (
-                not self._parser.should_keep_alive(),
-                True,
-                True,
-            )
+            self._is_ending = not self._parser.should_keep_alive()
+            self._use.is_busy = self._use.has_token = True
             tag = tag_of(source, key, body) if key else 0
             self._owner.take(Post(source, body, time.time(), partial(self._reply, answer), tag))
 

@@ -1,7 +1,6 @@
 """The hub's process. If its disk fails, it drops all that rests on the log, and starts again from that."""
 
 import asyncio
-import gc
 import logging
 import re
 import signal
@@ -144,7 +143,6 @@ class Hub:
             self.running = Running(
                 file, self._inputs, core, own_log, self._clock, self._nodes, self._uplink, self._data_dir
             )
-            gc.freeze()
             await self.running.run(self._host)
         finally:
             if self.running:
@@ -184,7 +182,7 @@ class Hub:
         is_cut_off = self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
         core.unfit = next(iter(troubles), "it cannot reach the nodes" * is_cut_off)
         if time.monotonic() < self._began_s + SETTLING_S:
-            return core.streams.needs()
+            return core.streams.unread.needs()
         if core.unfit or not core.state.unfit:
             self._fit_s = now.awake_s
         elif now.awake_s > self._fit_s + SETTLING_S / 2:
@@ -194,7 +192,7 @@ class Hub:
             troubles.append(f"what it confirms rests on one disk, as {why}{errors}")
         if differing := core.differing_inputs(now):
             troubles.append(f"{', '.join(differing)} has another inputs.toml; restart each hub with the same")
-        return troubles + core.streams.needs()
+        return troubles + core.streams.unread.needs()
 
     async def _keep_status(self) -> None:
         saved, told = self.tally.losses.saved(), set[str]()

@@ -6,7 +6,7 @@ Decisions only. All that must be on disk before a message is acknowledged goes i
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import count, groupby
+from itertools import count, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -17,14 +17,13 @@ from vicinal.gateway.inputs.bridges import Bridges
 from vicinal.gateway.inputs.marks import is_mark
 from vicinal.gateway.notices import Notices
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import Brief, Undated, Unread, encoded
+from vicinal.hub.held import Undated, Unread, Unreads, encoded
 from vicinal.hub.log import Entry
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
 from vicinal.hub.ticks import SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
 from vicinal.hub.twins import Twin
 
-UNREAD_BYTES_MAX = 256 << 20
 STRETCH_READINGS_MAX = 4_000_000
 STRETCH_S_MAX = 15.0
 """What waits in a stretch is given up after this long, or after a period if that is longer."""
@@ -102,9 +101,9 @@ class Streams:
         """The next to be committed. Its owner swaps it for a new one."""
         self._doubts: list[_Doubt] = []
         self._numbers = count(1)
-        self._unread: dict[int, Brief] = {}
+        self.unread, self._outdated = Unreads(), list[int]()
+        """The second has those that an earlier run read by other settings."""
         self._unjudged: set[int] = set()
-        self._unread_bytes = 0
         self.to_withhold: list[int] = []
         """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
 
@@ -113,7 +112,9 @@ class Streams:
         for number, item in held:
             self._numbers = count(number + 1)
             if isinstance(item, Unread):
-                self._index(number, item.brief())
+                self.unread.add(number, item.brief())
+                if (stream := self.by_name.get(item.source)) and stream.input.digest != item.digest:
+                    self._outdated.append(number)
             elif item and (stream := self.by_name.get(item.source)):
                 stream.ticks.current.items.append(_Pending(number, Heard.of([])))
                 stream.waiting = now.awake_s, 0
@@ -199,12 +200,7 @@ class Streams:
 
     def release(self, number: int) -> None:
         self.entry.held[number] = None
-        if brief := self._unread.pop(number, None):
-            self._unread_bytes -= brief.size
-
-    def _index(self, number: int, brief: Brief) -> None:
-        self._unread[number] = brief
-        self._unread_bytes += brief.size
+        self.unread.discard(number)
 
     def _hold_unread(self, source: Input, read: Unread, outcome: Outcome) -> list[tuple[int, Unread]]:
         """Keeps those of the messages that have just been `read` which may give more."""
@@ -213,7 +209,7 @@ class Streams:
             if not places:
                 continue
             need = outcome.unsettled.get(places[0], "")
-            if self._unread_bytes > UNREAD_BYTES_MAX:
+            if self.unread.is_full:
                 if need:
                     self._filing.tally.losses.add(NO_ROOM, need, len(places))
                 continue
@@ -231,7 +227,7 @@ class Streams:
                 need=need,
             )
             held.append((self._hold(item), item))
-            self._index(held[-1][0], item.brief())
+            self.unread.add(held[-1][0], item.brief())
         return held
 
     def connected(self, name: str, has_session: bool, now: Now) -> None:
@@ -255,7 +251,7 @@ class Streams:
         for number, item in stretch.items:
             self._unjudged.discard(number)
             if isinstance(item, Unread):
-                if number in self._unread and not stretch.is_adrift:
+                if number in self.unread and not stretch.is_adrift:
                     self.entry.held[number] = encoded(replace(item, tick=stretch.start))
             elif stretch.is_adrift:
                 doubt.held.append(number)
@@ -302,14 +298,13 @@ class Streams:
 
     def to_reread(self) -> list[int]:
         """The held messages that were last read by other settings or lists."""
-        number = self._filing.lists.given.number
-        return [
+        number, outdated, self._outdated = self._filing.lists.given.number, self._outdated, []
+        strangers = (
             at
-            for at, each in self._unread.items()
-            if at not in self._unjudged
-            and (stream := self.by_name.get(each.source))
-            and (stream.input.digest != each.digest or (each.lists_number != number and not each.need))
-        ]
+            for at, each in self.unread.strangers.items()
+            if each.lists_number != number and at not in self._unjudged and each.source in self.by_name
+        )
+        return list(dict.fromkeys([*outdated, *strangers]))
 
     def reread(self, number: int, item: Undated | Unread | None, now: Now) -> None:
         """Files what they now give, apart from the sensors that they gave before."""
@@ -334,14 +329,15 @@ class Streams:
         """The lists were the newest at `confirmed_s`, so no other can have a device's earlier messages."""
         lists = self._filing.lists.given
         oldest_s = now.wall_s - DAY_S * lists.terms[-1].lateness_days if now.is_proved else -math.inf
-        for number, each in list(self._unread.items()):
-            is_stranger = (
-                not each.need and each.lists_number == lists.number and each.received_s < confirmed_s
-            )
-            if is_stranger or each.received_s < oldest_s:
+        for number, each in list(self.unread.strangers.items()):
+            is_read = each.lists_number == lists.number or each.source not in self.by_name
+            if is_read and each.received_s < confirmed_s:
                 self.release(number)
-                if each.need:
-                    self._filing.tally.losses.add(NO_ROOM, each.need, each.messages)
+        for number, each in list(
+            takewhile(lambda pair: pair[1].received_s < oldest_s, self.unread.needy.items())
+        ):
+            self.release(number)
+            self._filing.tally.losses.add(NO_ROOM, each.need, each.messages)
 
     def settled_until(self, name: str) -> int:
         """The tick before which nothing of this input is in doubt."""
@@ -355,10 +351,5 @@ class Streams:
                 return f"it has not subscribed to {name}"
             if not stream.ticks.is_whole and now.awake_s < max(stream.ticked_s, stream.opened_s) + TICKLESS_S:
                 return f"it cannot date the messages of {name} yet"
-        return "it relies on a twin for messages that it missed" * bool(self._doubts)
-
-    def needs(self) -> list[str]:
-        """Says how many messages wait for a setting, and for which."""
-        waiting = sorted((each for each in self._unread.values() if each.need), key=lambda each: each.source)
-        runs = (list(run) for _, run in groupby(waiting, lambda each: each.source))
-        return [f"{sum(each.messages for each in run):,} messages wait: {run[-1].need}" for run in runs]
+        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts)
+        return "it relies on a twin for messages that it missed" if relies else ""

@@ -14,6 +14,7 @@ from datetime import UTC, datetime
 from itertools import chain, compress, repeat, takewhile
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
@@ -38,6 +39,8 @@ _SPECIAL = (-4.9e8, -1e4, -1.0, 0.5, 2.0, 50.0, 1e4, 4.9e8, *map(float, TELLING_
 _PER_S = 1.0, 1e3, 1e6, 1e9
 _HUGE = 2.0**200
 _NUMBER = rb"-?(?:0|[1-9]\d{0,18})(?:\.\d{1,20})?"
+_NUMBER_SLOT = rb"[-.0-9]{1,40}+"
+_IS_NUMBER, _decode_numbers = re.compile(_NUMBER).fullmatch, msgspec.json.Decoder(list[float]).decode
 _ISO = rb"\d{4}-\d\d-\d\dT(?:[01]\d|2[0-3]):\d\d:\d\d(?:\.\d{1,9})?(?:Z|[+-]\d\d:[0-5]\d)"
 _TEXT_ID, _NUMBER_ID = rb'[^"\\/\0- &=%+]+', rb"[1-9]\d{0,17}"
 _VALUE = rb'(?<=[:,\[\s"=\0])(?:(?P<iso>%b)|%b)(?=[,}\]\s"&]|\Z)(?!"\s*:)' % (_ISO, _NUMBER)
@@ -75,8 +78,7 @@ class Template:
             return None
         slots, count = list(zip(*map(re.Match.groups, filter(None, matches)), strict=True)), len(places)
         devices = np.fromiter(map(lists.numbers.get, slots[self.device], repeat(-1)), np.intp, count)
-        texts = chain.from_iterable([slots[at] for at in self.numbers])
-        numbers = np.fromiter(map(float, texts), np.float64, count * len(self.numbers)).reshape(-1, count).T
+        numbers = _numbers_in([slots[at] for at in self.numbers]).T
         times_s = np.full(count, now_s) if self.time is None else self._times_s(slots[self.time])
         good = ((numbers >= self.limits[0]) & (numbers <= self.limits[1])).all(axis=1)
         good &= (lists.kind_bits[devices] == self.kind_bits) & (times_s <= now_s + AHEAD_S)
@@ -97,8 +99,17 @@ class Template:
 
     def _times_s(self, texts: Sequence[bytes]) -> Floats:
         if self.per_s:
-            return np.fromiter(map(float, texts), np.float64, len(texts)) / self.per_s
+            return np.asarray(_numbers_in([texts])[0] / self.per_s)
         return np.fromiter(map(_iso_s, texts), np.float64, len(texts))
+
+
+def _numbers_in(rows: list[Sequence[bytes]]) -> Floats:
+    """NaN for each text that is no JSON number. One call reads them all, unless there is such a one."""
+    try:
+        numbers = _decode_numbers(b"[%b]" % b",".join(map(b",".join, rows)))
+    except msgspec.DecodeError:
+        numbers = [float(each) if _IS_NUMBER(each) else math.nan for each in chain.from_iterable(rows)]
+    return np.fromiter(numbers, np.float64, len(numbers)).reshape(len(rows), -1)
 
 
 def _iso_s(text: bytes) -> float:
@@ -248,7 +259,7 @@ class _Sample:
         )
 
     def _pattern(self, groups: list[int]) -> re.Pattern[bytes]:
-        forms = {at: b"(%b)" % (_ISO if at in self._isos else _NUMBER) for at in groups}
+        forms = {at: b"(%b)" % (_ISO if at in self._isos else _NUMBER_SLOT) for at in groups}
         forms |= dict.fromkeys(self._ids, b"(?P=id)")
         forms[self._ids[0]] = b"(?P<id>%b)" % (_NUMBER_ID if self._device.isdigit() else _TEXT_ID)
         return re.compile(b"".join(forms.get(at, re.escape(each)) for at, each in enumerate(self._pieces)))

@@ -51,11 +51,14 @@ class Upkeep:
         async with self._tasks:
             while True:
                 await asyncio.sleep(CHORES_S)
-                await self._obey()
-                await self._empty_future()
-                await self._withhold()
-                await self._reread()
-                await self._trim()
+                await self.do_chores()
+
+    async def do_chores(self) -> None:
+        await self._obey()
+        await self._empty_future()
+        await self._withhold()
+        await self._reread()
+        await self._trim()
 
     def start_tasks(self, now: Now) -> None:
         agenda = self._core.agenda
