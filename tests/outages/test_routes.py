@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import re
 
@@ -9,6 +10,7 @@ from tests.api.rig import START_S, Rig, W
 from tests.outages.grid import Cell, Town, grid_city
 from tests.web.town import Clock
 from vicinal.api.routes import outages
+from vicinal.client.survey import survey
 from vicinal.core.city import City
 from vicinal.core.timing import time_text
 from vicinal.node.workers.publishers import Publishers
@@ -194,3 +196,18 @@ def test_bad_requests_are_refused(town):
 def test_a_site_at_level_1_says_how_to_get_outages(tmp_path, path):
     with Rig(tmp_path / "site", level=1) as rig:
         assert "vicinal upgrade" in rig.get(path, expect=400)["detail"]
+
+
+def test_status_names_silent_gateways_without_waiting_for_a_slow_order_of_repair(town, monkeypatch):
+    async def slow_order(*_):
+        await asyncio.sleep(20)
+        return []
+
+    town.publish(2)
+    town.publish(5, silent=BORDER)
+    transport = town.rig.client().transport
+    assert len(survey(transport, town.rig.names).outages) == 1
+    monkeypatch.setattr("vicinal.api.outages.ranking.Ranker.order", slow_order)
+    monkeypatch.setattr("vicinal.client.survey.OUTAGES_S", 0.1)
+    found = survey(transport, town.rig.names)
+    assert (found.outages, [each.gateway for each in found.silent_gateways]) == (None, BORDER)

@@ -15,6 +15,8 @@ from vicinal.schema.upstream import CellStatus, GatewayStatus, HubStatus
 from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
+OUTAGES_S = 5.0
+"""The order of repair of thousands of gateways can take minutes, and the rest is wanted sooner."""
 NODES_AT_ONCE = 64
 
 
@@ -151,7 +153,7 @@ def _outages(transport: Transport, nodes: list[NodeView]) -> list[Outage] | None
     """From the node that hears the most peers."""
     best = max(nodes, key=lambda node: sum(node.status.peers.values()) if node.status else -1)
     try:
-        body = transport.get_from(best.url, "/v1/outages?state=open", PATIENCE_S).body
+        body = transport.get_from(best.url, "/v1/outages?state=open", PATIENCE_S, OUTAGES_S).body
     except VicinalError:
         return None
     return msgspec.json.decode(body, type=Outages).open

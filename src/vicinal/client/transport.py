@@ -138,20 +138,22 @@ class Transport:
         """Makes the next node the first to try."""
         self.url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
 
-    def get_from(self, url: str, path: str, patience_s: float = STALL_S) -> Answer:
-        with self.open(url, path, patience_s) as response:
+    def get_from(
+        self, url: str, path: str, patience_s: float = STALL_S, answer_s: float = ANSWER_S_MAX
+    ) -> Answer:
+        with self.open(url, path, patience_s, answer_s=answer_s) as response:
             return Answer(response.read(), _next_page(path, response))
 
     @contextmanager
     def open(
-        self, url: str, path: str, patience_s: float, stall_s: float = STALL_S
+        self, url: str, path: str, patience_s: float, stall_s: float = STALL_S, answer_s: float = ANSWER_S_MAX
     ) -> Iterator[HTTPResponse]:
         """A successful response. A refusal, or a failure while it is read, raises a `VicinalError`."""
         connection, response = None, None
         try:
             connection = self._take(url, patience_s)
             connection.request("GET", urlsplit(url).path + path, headers=self._headers)
-            self._await_answer(url, connection, patience_s)
+            self._await_answer(url, connection, patience_s, answer_s)
             connection.sock.settimeout(stall_s)
             response = connection.getresponse()
             if response.status != 200:
@@ -203,12 +205,12 @@ class Transport:
             raise
         return connection
 
-    def _await_answer(self, url: str, connection: HTTPConnection, patience_s: float) -> None:
+    def _await_answer(self, url: str, connection: HTTPConnection, patience_s: float, answer_s: float) -> None:
         """Waits for as long as the node is alive, so a slow read gets its time and a paused node does not."""
-        until_s = time.monotonic() + ANSWER_S_MAX
+        until_s = time.monotonic() + answer_s
         while not _readable(connection, patience_s):
             if time.monotonic() > until_s:
-                raise TimeoutError(f"no answer in {ANSWER_S_MAX:g} s")
+                raise TimeoutError(f"no answer in {answer_s:g} s")
             with closing(self._connect(url, patience_s)):
                 pass
 
