@@ -28,6 +28,12 @@ SHAPES = {
     "undated": ({}, "", '{"id": "ID", "pm25": N, "humidity": "N", "fw": "1.2.3", "mode": 1}'),
     "guessed": ({}, "", '{"id":"ID","ts":MILLIS,"temperature":N,"pm1":N}'),
     "iso": ({"time": "at"}, "", '{"id":"ID","at":"ISO","pm25":N,"bat":[N,N]}'),
+    "station": ({"time": "at", "time_zone": "UTC"}, "", '{"id":"ID","at":"LOCAL","pm25":"N"}'),
+    "pairs": (
+        {"values": "v"},
+        "",
+        '{"id":"ID","v":[{"value_type":"pm25","value":"N"},{"value_type":"rssi","value":"N"}]}',
+    ),
     "age": ({}, "", '{"id":"ID","pm25":N,"temperature":N,"humidity":N,"age":2}'),
     "kelvin": ({}, "", '{"id":"ID","temperature":N,"x":"K"}'),
     "declared": ({"fields": FAHRENHEIT, "id": "topic[1]", "values": "d"}, "air/ID/up", '{"d":{"t":N,"p":N}}'),
@@ -57,6 +63,7 @@ def message_of(chance, shape, now_s, oddness):
     zone = chance.choice([UTC, timezone(timedelta(hours=5.5))])
     payload = re.sub(r"\bN\b", number, shape[2]).replace("SECONDS", str(time_s))
     payload = payload.replace("MILLIS", str(round(1000 * time_s))).replace("ID", device)
+    payload = payload.replace("LOCAL", f"{datetime.fromtimestamp(time_s, UTC):%F %T}")
     payload = bytearray(payload.replace("ISO", datetime.fromtimestamp(time_s, zone).isoformat()).encode())
     if chance.random() < oddness:
         at = chance.randrange(len(payload))
@@ -103,6 +110,12 @@ def test_templates_take_usual_messages_and_read_odd_ones_as_the_parser_does(name
 def test_a_message_whose_sense_hangs_on_the_present_or_on_another_number_gets_no_template(fields):
     own = input_of({})
     assert len(own.read([""], [json.dumps({"id": "a-1"} | fields).encode()], START_S).heard.key) == 1
+    assert not own._templates.known
+
+
+def test_a_local_time_gets_no_template_though_its_zone_is_utc_for_months():
+    own = input_of({"time": "at", "time_zone": "Europe/London"})
+    assert len(own.read([""], [b'{"id":"dust","at":"2027-01-15 08:00:00","pm25":5}'], START_S).heard.key) == 1
     assert not own._templates.known
 
 

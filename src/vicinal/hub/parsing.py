@@ -61,11 +61,8 @@ class Input:
         """Raises `InputError` if the settings name a kind or a unit that the site lacks."""
         settings, period_s = self.settings, lists.timing.period_s
         self._parser: Parser = parser_of(settings, lists.kinds, self._frames, period_s, self._counters)
-        special = [
-            number for each in settings.fields_of(lists.kinds).values() for number in each.missing or ()
-        ]
         prober = parser_of(settings, lists.kinds, FrameMemory(), period_s, Counters({}))
-        self._lists, self._templates = lists, Templates(prober, lists, special)
+        self._lists, self._templates = lists, Templates(prober, lists, settings)
         self._tally.losses.retract(UNLISTED, lambda name: bool(lists.sensors.owner(name)))
 
     def read(

@@ -25,6 +25,7 @@ from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.gateway.inputs.documents import time_in
 from vicinal.gateway.inputs.parsers import Parser
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors
+from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.hub.lists import Lists
 from vicinal.hub.readings import Heard
 
@@ -41,9 +42,10 @@ _HUGE = 2.0**200
 _NUMBER = rb"-?(?:0|[1-9]\d{0,18})(?:\.\d{1,20})?"
 _NUMBER_SLOT = rb"[-.0-9]{1,40}+"
 _IS_NUMBER, _decode_numbers = re.compile(_NUMBER).fullmatch, msgspec.json.Decoder(list[float]).decode
-_ISO = rb"\d{4}-\d\d-\d\dT(?:[01]\d|2[0-3]):\d\d:\d\d(?:\.\d{1,9})?(?:Z|[+-]\d\d:[0-5]\d)"
+_LOCAL = rb"\d{4}-\d\d-\d\d[T ](?:[01]\d|2[0-3]):\d\d:\d\d(?:\.\d{1,9})?"
+_ISO = _LOCAL + rb"(?:Z|[+-]\d\d:[0-5]\d)"
 _TEXT_ID, _NUMBER_ID = rb'[^"\\/\0- &=%+]+', rb"[1-9]\d{0,17}"
-_VALUE = rb'(?<=[:,\[\s"=\0])(?:(?P<iso>%b)|%b)(?=[,}\]\s"&]|\Z)(?!"\s*:)' % (_ISO, _NUMBER)
+_VALUE = rb'(?<=[:,\[\s"=\0])(?:(?P<iso>%b|%b)|%b)(?=[,}\]\s"&]|\Z)(?!"\s*:)' % (_ISO, _LOCAL, _NUMBER)
 
 
 def subject_of(topic: str, payload: bytes) -> bytes:
@@ -114,16 +116,20 @@ def _numbers_in(rows: list[Sequence[bytes]]) -> Floats:
 
 def _iso_s(text: bytes) -> float:
     try:
-        return datetime.fromisoformat(text.decode()).timestamp()
+        moment = datetime.fromisoformat(text.decode())
     except ValueError:
         return math.nan
+    return (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
 
 
 class Templates:
-    """One input's, under one set of lists. `parser` is its own, and `special` numbers are declared."""
+    """One input's, under one set of lists. It needs a parser of its own, as those remember what they read."""
 
-    def __init__(self, parser: Parser, lists: Lists, special: Collection[float]) -> None:
-        self._parser, self._lists, self._special = parser, lists, special
+    def __init__(self, parser: Parser, lists: Lists, settings: PayloadSettings) -> None:
+        self._parser, self._lists, self._is_utc = parser, lists, settings.time_zone == "UTC"
+        self._special = [
+            each for field in settings.fields_of(lists.kinds).values() for each in field.missing or ()
+        ]
         self.known: list[Template] = []
         self._credit = float(FIRST_PROBES)
 
@@ -150,7 +156,7 @@ class Templates:
             return False
         sample = _Sample(self._parser, message, parsed, kinds, self._special)
         try:
-            template = sample.template()
+            template = sample.template() if self._is_utc or not sample.has_local_time else None
         finally:
             self._credit -= sample.probes
         subject = subject_of(message.topic, message.payload)
@@ -212,6 +218,7 @@ class _Sample:
                 self._pieces += subject[end : found.start()], found[0]
                 end = found.end()
         self._pieces.append(subject[end:])
+        self.has_local_time = any(re.fullmatch(_LOCAL, self._pieces[at]) for at in self._isos)
 
     def _ask(self, changes: dict[int, bytes], later_s: float = 0.0) -> list[Reading]:
         """What the parser reads, or nothing if it has any trouble with it."""
@@ -259,9 +266,13 @@ class _Sample:
         )
 
     def _pattern(self, groups: list[int]) -> re.Pattern[bytes]:
-        forms = {at: b"(%b)" % (_ISO if at in self._isos else _NUMBER_SLOT) for at in groups}
+        time = _LOCAL if self.has_local_time else _ISO
+        forms = {at: b"(%b)" % (time if at in self._isos else _NUMBER_SLOT) for at in groups}
+        is_text = all(self._pieces[at - 1][-1:] in b'"/' for at in self._ids)
         forms |= dict.fromkeys(self._ids, b"(?P=id)")
-        forms[self._ids[0]] = b"(?P<id>%b)" % (_NUMBER_ID if self._device.isdigit() else _TEXT_ID)
+        forms[self._ids[0]] = b"(?P<id>%b)" % (
+            _TEXT_ID if is_text or not self._device.isdigit() else _NUMBER_ID
+        )
         return re.compile(b"".join(forms.get(at, re.escape(each)) for at, each in enumerate(self._pieces)))
 
     def _timing(self) -> tuple[int | None, float, list[float]] | None:
@@ -270,19 +281,19 @@ class _Sample:
             later_s = self._later_s(self._now_s)
             holds = all(self._ask({}, by) == self._timed(self._now_s + by, later_s) for by in (4e3, 9e6))
             return (None, 0.0, later_s) if holds else None
-        stamps_s = {at: time_in(self._pieces[at].decode()) or 0.0 for at in self._isos or self._numbers}
+        stamps_s = {at: _iso_s(self._pieces[at]) for at in self._isos}
+        stamps_s = stamps_s or {at: time_in(self._pieces[at].decode()) or 0.0 for at in self._numbers}
         if not stamps_s:
             return None
         at = min(stamps_s, key=lambda each: abs(stamps_s[each] - self._readings[0].time_s))
-        if abs(stamps_s[at] - self._now_s) > PAST_S:
+        if not abs(stamps_s[at] - self._now_s) <= PAST_S:
             return None
         per_s = 0.0 if self._isos else float(round(float(self._pieces[at]) / stamps_s[at]))
         later_s = self._later_s(stamps_s[at])
-        for by_s, age_s in (0, PAST_S), (0, -AHEAD_S), (0, 0), (0, 4e3), (9e6, 0), (9e6, PAST_S):
+        for by_s, age_s in (0, PAST_S), (0, -AHEAD_S), (0, 0), (0, 4e3), (9e6, 0), (2e7, PAST_S):
             time_s = round(self._now_s + by_s - age_s) + 0.5
-            text = (
-                _text(time_s * per_s) if per_s else datetime.fromtimestamp(time_s, UTC).isoformat().encode()
-            )
+            moment = datetime.fromtimestamp(time_s, UTC).replace(tzinfo=None if self.has_local_time else UTC)
+            text = _text(time_s * per_s) if per_s else moment.isoformat().encode()
             time_s = float(text) / per_s if per_s else time_s
             if self._ask({at: text}, by_s) != self._timed(time_s, later_s):
                 return None
