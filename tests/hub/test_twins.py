@@ -280,6 +280,29 @@ def test_what_no_hub_can_date_is_withheld_and_named_and_a_retained_message_needs
     assert all("its queue may have overflowed" in each for each in world.losses()) and world.losses()
 
 
+def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_can_take_over():
+    world = world_of()
+    senders, (first, second) = Senders(world, random.Random(2)), world.hubs.values()
+    delayed, add, delay_s = [], second.session.add, 0.2
+
+    def add_late(topic, payload):
+        delayed.append((world.now_s + delay_s * topic.startswith("air/"), topic, payload))
+        for each in [each for each in delayed if each[0] <= world.now_s]:
+            delayed.remove(each)
+            add(*each[1:])
+
+    second.session.add = add_late
+    senders.run(6)
+    delay_s = 0.9
+    senders.run(6)
+    fail(world, senders, first, "cut", 6)
+    delay_s = 0
+    senders.run(3)
+    fail(world, senders, first, "wipe", 12)
+    senders.check()
+    assert "different orders" in second.notices.current()["order"]
+
+
 def test_an_overflow_that_a_twin_covers_is_named_and_loses_nothing():
     world = world_of(queue_max=20)
     senders, first = Senders(world, random.Random(1)), world.hubs["h1"]

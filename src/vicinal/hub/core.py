@@ -79,13 +79,13 @@ class HubCore:
             name = heading("http", source)
             self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
         self.follow(lists)
-        self.streams = Streams(streams, self.filing, notices)
+        self.streams = Streams(streams, self.filing, notices, [each for each in own.twins if each < own.name])
         self.streams.resume(all_held(log), now)
         self.posting = Posting(self._inputs, self.filing, self.claims, self.streams)
         self.agenda = Agenda(log.owed_windows())
         cursors = log.note("cursors", dict[str, Cursor], {})
         self.twins = {
-            name: Twin(cursors.get(name, Cursor()), now.awake_s + FIRST_SILENCE_S) for name in own.twins
+            name: Twin(name, cursors.get(name, Cursor()), now.awake_s + FIRST_SILENCE_S) for name in own.twins
         }
         for block in sorted(log.owed(CLAIMS).values(), key=lambda each: each.stored_s):
             self.claims.adopt(block)
@@ -143,7 +143,7 @@ class HubCore:
         entry.own += self.claims.unsaved(now.wall_s)
         streams = self.streams.by_name
         self._judged = {
-            name: each.ticks.judged_until for name, each in streams.items() if each.is_ticking(now)
+            name: self.streams.settled_until(name) for name, each in streams.items() if each.is_ticking(now)
         }
         if entry or (self._judged and now.awake_s > self._noted_s + COVER_S):
             self._noted_s = now.awake_s
@@ -156,6 +156,7 @@ class HubCore:
             self.state.head,
             reached_s=reached_s if now.is_proved else 0.0,
             spans={name: list(each.ticks.spans)[-8:] for name, each in streams.items()},
+            sums={name: each.order.latest() for name, each in streams.items()},
             unfit=self._unfit(reached_s, now),
             floor=self.filing.floor,
             inputs={name: each.digest for name, each in self._inputs.items()},

@@ -1,9 +1,10 @@
 """Follows the hub's MQTT sessions: files what has a time, and holds the rest until its time is known.
 
-Decisions only. All that must be on disk before a message is acknowledged goes into the journal's next entry.
+Decisions only. All that must be on disk before a message is acknowledged goes into the log's next entry.
 """
 
 import math
+import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import count, takewhile
@@ -19,6 +20,7 @@ from vicinal.gateway.notices import Notices
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import Undated, Unread, Unreads, encoded
 from vicinal.hub.log import Entry
+from vicinal.hub.order import Order
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
 from vicinal.hub.ticks import SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
@@ -35,6 +37,7 @@ TICKLESS_S = 5.0
 """After so long without one, a broker is taken to pass on no ticks."""
 MARGIN_TICKS = 2
 GAPS = "times a broker may have dropped messages that no hub heard"
+OTHER_ORDER = "the hubs have had its messages in different orders, so only one of them dates those at a time"
 NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
 _SPECIAL_TOPICS = "vicinal/marks/", "$vicinal/marks/", "$SYS/broker/connection/"
 
@@ -54,7 +57,7 @@ class _Pending(NamedTuple):
 
 @dataclass
 class _Doubt:
-    """Ticks whose messages this hub could not date, or did not get."""
+    """Ticks whose messages this hub could not date, did not get, or leaves to a senior."""
 
     source: str
     start: int
@@ -62,6 +65,8 @@ class _Doubt:
     until_s: float
     loss: str = ""
     held: list[int] = field(default_factory=list)
+    dated: Heard | None = None
+    """What to file if no senior does."""
 
 
 @dataclass
@@ -72,6 +77,7 @@ class Stream:
     """That of its ticks."""
     secret: bytes
     bridges: Bridges = field(default_factory=Bridges)
+    order: Order = field(default_factory=Order)
     ticked_s: float = -math.inf
     """When the last tick came, by `Now.awake_s`."""
     opened_s: float = -math.inf
@@ -95,8 +101,10 @@ def tick_at(time_s: float) -> int:
 
 
 class Streams:
-    def __init__(self, streams: dict[str, Stream], filing: Filing, notices: Notices) -> None:
-        self.by_name, self._filing, self._notices = streams, filing, notices
+    def __init__(
+        self, streams: dict[str, Stream], filing: Filing, notices: Notices, seniors: list[str]
+    ) -> None:
+        self.by_name, self._filing, self._notices, self._seniors = streams, filing, notices, seniors
         self.entry = Entry()
         """The next to be committed. Its owner swaps it for a new one."""
         self._doubts: list[_Doubt] = []
@@ -151,6 +159,7 @@ class Streams:
 
     def _take_live(self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now) -> None:
         stream.ticks.messages += len(topics)
+        stream.ticks.current.checksum += sum(map(zlib.crc32, payloads))
         self._read(stream, topics, payloads, now, retained=False)
 
     def _read(
@@ -239,26 +248,33 @@ class Streams:
 
     def judge(self, stream: Stream, now: Now) -> None:
         for stretch in stream.ticks.judged():
-            timeless = [each.item for each in stretch.items if isinstance(each.item, Heard)]
-            if timeless and not stretch.is_adrift:
-                self._file(Heard.joined(timeless).timed(stretch.start * TICK_MS), now)
-            self._settle(stream.input.name, stretch, now)
+            # A hub with an empty disk knows no start. A twin that ticked before has what comes first.
+            start = stretch.start or stretch.end - SILENT_TICKS
+            doubt = _Doubt(stream.input.name, start, stretch.end, now.awake_s + TWIN_WAIT_S, stretch.loss)
+            doubt.held = [number for number, item in stretch.items if isinstance(item, Heard)]
+            self._unjudged.difference_update(number for number, _ in stretch.items)
+            if not stretch.is_adrift:
+                self._date(stream, stretch, doubt, now)
+            if doubt.held or doubt.loss:
+                self._doubts.append(doubt)
 
-    def _settle(self, source: str, stretch: Stretch[_Pending], now: Now) -> None:
-        # A hub with an empty disk knows no start. A twin that ticked before then has what it brings first.
-        start = stretch.start or stretch.end - SILENT_TICKS
-        doubt = _Doubt(source, start, stretch.end, now.awake_s + TWIN_WAIT_S, stretch.loss)
+    def _date(self, stream: Stream, stretch: Stretch[_Pending], doubt: _Doubt, now: Now) -> None:
+        """It takes out of the `doubt` what it files."""
+        if stretch.is_whole:
+            stream.order.note(stretch.start, stretch.end, stretch.checksum)
         for number, item in stretch.items:
-            self._unjudged.discard(number)
-            if isinstance(item, Unread):
-                if number in self.unread and not stretch.is_adrift:
-                    self.entry.held[number] = encoded(replace(item, tick=stretch.start))
-            elif stretch.is_adrift:
-                doubt.held.append(number)
-            else:
-                self.release(number)
-        if doubt.held or doubt.loss:
-            self._doubts.append(doubt)
+            if isinstance(item, Unread) and number in self.unread:
+                self.entry.held[number] = encoded(replace(item, tick=stretch.start))
+        if not doubt.held:
+            return
+        timeless = Heard.joined([item for _, item in stretch.items if isinstance(item, Heard)])
+        if self._seniors and stream.order.may_differ(now.awake_s) and not doubt.loss:
+            doubt.dated = timeless.timed(stretch.start * TICK_MS)
+            self._notices.tell("order", f"{stream.input.name}: {OTHER_ORDER}")
+        else:
+            self._file(timeless.timed(stretch.start * TICK_MS), now)
+            while doubt.held:
+                self.release(doubt.held.pop())
 
     def review(self, twins: Sequence[Twin], now: Now) -> None:
         """Gives up what has waited too long, and settles the doubts that twins have answered."""
@@ -270,9 +286,31 @@ class Streams:
                 stream.ticks.give_up(tick_at(now.wall_s))
                 stream.waiting = math.inf, 0
                 self.judge(stream, now)
+            for frame in filter(None, (twin.frame for twin in twins)):
+                stream.order.compare(frame.state.sums.get(stream.input.name, ()), now.awake_s)
         self._doubts = [each for each in self._doubts if not self._is_settled(each, twins, now)]
 
+    def _is_dated(self, doubt: _Doubt, dated: Heard, seniors: Sequence[Twin], now: Now) -> bool:
+        """A senior that ticks may be cut off from this hub, and yet be reporting them."""
+        if not any(each.covers(doubt.source, doubt.start, doubt.end) for each in seniors):
+            ticks, end_s = self.by_name[doubt.source].ticks, doubt.end * TICK_MS / 1000
+            if not any(
+                ticks.hears(each.name) and not each.has_passed(end_s, now.awake_s) for each in seniors
+            ):
+                self._file(dated, now)
+            elif now.awake_s > doubt.until_s:
+                self.withhold(dated)
+            else:
+                return False
+        for number in doubt.held:
+            self.release(number)
+        return True
+
     def _is_settled(self, doubt: _Doubt, twins: Sequence[Twin], now: Now) -> bool:
+        if doubt.dated:
+            return self._is_dated(
+                doubt, doubt.dated, [each for each in twins if each.name in self._seniors], now
+            )
         is_covered = any(twin.covers(doubt.source, doubt.start, doubt.end) for twin in twins)
         passed = all(
             twin.has_passed(doubt.end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins
@@ -351,5 +389,5 @@ class Streams:
                 return f"it has not subscribed to {name}"
             if not stream.ticks.is_whole and now.awake_s < max(stream.ticked_s, stream.opened_s) + TICKLESS_S:
                 return f"it cannot date the messages of {name} yet"
-        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts)
+        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts if not each.dated)
         return "it relies on a twin for messages that it missed" if relies else ""

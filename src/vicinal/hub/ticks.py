@@ -65,6 +65,7 @@ class Stretch(Generic[T]):
     """Why the broker may have left messages out of it."""
     is_whole: bool = True
     """Whether the readings' topic was subscribed to all through it."""
+    checksum: int = 0
     items: list[T] = field(default_factory=list)
     """What waits for its verdict."""
     awaited: set[str] = field(default_factory=set)
@@ -117,6 +118,11 @@ class Ticks(Generic[T]):
     def is_whole(self) -> bool:
         """Whether it heard and dated everything in the last stretch that it has judged."""
         return bool(self.spans) and self.spans[-1][1] == self.judged_until and not self.current.is_adrift
+
+    def hears(self, hub: str) -> bool:
+        """Whether that hub is still ticking."""
+        ticks = (each for name, each in self._last.items() if name.startswith(f"{hub}/"))
+        return any(each.number >= self._highest - SILENT_TICKS - SKEW_TICKS for each in ticks)
 
     def restart(self, has_session: bool = True) -> None:
         """A connection has begun or ended. The next may bring again what this one did."""

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from vicinal.hub.log import Cursor, Log
+from vicinal.hub.order import Sum
 from vicinal.hub.readings import Block
 
 FORMAT = 1
@@ -46,6 +47,8 @@ class State(msgspec.Struct, frozen=True):
     """Up to when it has read all its inputs."""
     spans: dict[str, list[tuple[int, int]]] = {}
     """Each MQTT input's `Ticks.spans`."""
+    sums: dict[str, list[Sum]] = {}
+    """Each one's `Order.latest`."""
     proved_s: float = 0.0
     """Its time, if the nodes have proved its clock."""
     unfit: str = ""
@@ -108,6 +111,7 @@ class Feed:
 class Twin:
     """Another hub, as this one knows it. Times are by `Now.awake_s`."""
 
+    name: str
     cursor: Cursor
     """How much of its log is on this disk."""
     awaited_until_s: float
