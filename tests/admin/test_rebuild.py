@@ -16,6 +16,7 @@ from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.cluster.healing_status import healing_warnings
 from vicinal.node.messages.cluster import News
 from vicinal.site.auth.ca import Authority
+from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
 
 NOW_S = 1.8e9
@@ -50,7 +51,7 @@ def test_added_nodes_take_the_zones_and_a_cell_that_lost_one_replica_only_moves(
     assert zones_of_cells(site) == {"abc"}
     for cell in site.newest.cells:
         floors = [site.serial_floor(cell.id, site.timing.window_at(NOW_S + after_s)) for after_s in (0, 60)]
-        assert floors == [rebuild.SERIAL_GAP * ("n5" in cell.replicas), 0]
+        assert floors == [SERIAL_GAP * ("n5" in cell.replicas), 0]
         assert (cell.id in header.reassigned) == ("n5" in cell.replicas)
 
 
@@ -59,7 +60,7 @@ def test_a_second_rebuild_outranks_all_that_followed_the_first(tmp_path):
     lose(site, "n1", "n2", added=1)
     lose(site, "n3", "n4", added=2)
     assert set(site.registrars) == {"n5", "n6", "n7"}
-    assert site.serial_floor("p1-c1", site.timing.window_at(NOW_S)) > 2 * rebuild.SERIAL_GAP
+    assert site.serial_floor("p1-c1", site.timing.window_at(NOW_S)) > 2 * SERIAL_GAP
 
 
 def test_it_needs_a_survivor(tmp_path):

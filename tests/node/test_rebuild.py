@@ -11,9 +11,9 @@ from tests.node.changing import exact_throughout, history, now
 from tests.node.test_healing import holders, links
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
-from vicinal.admin.rebuild import SERIAL_GAP
 from vicinal.client import Client
 from vicinal.core.timing import SPAN
+from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live

@@ -22,6 +22,7 @@ from vicinal.admin.exchange import (
     catch_up,
     check_one_chain,
     fetch,
+    fetch_floors,
     refuse_archived_change,
     refuse_lost_change,
     title,
@@ -114,7 +115,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
     if not request.mute:
-        acceptors = await write_off(client, request, acceptors, say)
+        acceptors = await fetch_floors(client, await write_off(client, request, acceptors, say), say)
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:

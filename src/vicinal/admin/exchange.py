@@ -25,6 +25,7 @@ from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import STEP_S
+from vicinal.site import floors
 from vicinal.site.plan import (
     Configuration,
     checked_header,
@@ -37,6 +38,7 @@ from vicinal.site.soundness import check_usable
 DECISION_S = 45.0
 LOOK_S, LOOK_PAUSE_S = 15.0, 0.5
 """How long restored nodes get to look at the archive, and how often they are asked."""
+FLOOR_S = 20.0
 
 Say = Callable[[str], None]
 
@@ -81,6 +83,28 @@ async def catch_up(
     if issued := enrolment.update_gateways(site):
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
+    return acceptors
+
+
+async def fetch_floors(
+    client: AdminClient, acceptors: dict[str, AcceptorState], say: Say
+) -> dict[str, AcceptorState]:
+    """Waits for any edit that restored nodes are to make, as this folder needs it if they are lost again.
+
+    Returns the nodes' states afterwards.
+    """
+    site, names, known = client.site, list(acceptors), len(client.site.newest.pool.rebuilds)
+    for _ in range(round(FLOOR_S / LOOK_PAUSE_S)):
+        news = await ask_news(client, names)
+        if any(each.configuration > site.newest.number for each in news.values()):
+            acceptors = await catch_up(client, say, names)
+        cells = floors.awaiting(site, {name: each.lost_before for name, each in news.items()})
+        is_held_up = any(each.awaits_change or each.lacking for each in news.values())
+        if is_held_up or not any(news.keys() >= set(site.cell(cell).replicas) for cell in cells):
+            break
+        await asyncio.sleep(LOOK_PAUSE_S)
+    if raised := [each.serial for each in site.newest.pool.rebuilds[known:]]:
+        say(f"So that no version is used twice, those of earlier results have risen by {min(raised):,}.")
     return acceptors
 
 

@@ -25,9 +25,9 @@ from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import News
-from vicinal.replication.acceptance import VOID_MAX
 from vicinal.replication.reconfiguration.messages import AskAcceptor
 from vicinal.site import rebuilding
+from vicinal.site.floors import SERIAL_MAX, next_floor
 from vicinal.site.placement import check_zones
 from vicinal.site.plan import (
     Contents,
@@ -39,8 +39,6 @@ from vicinal.site.provisioning import enrolment
 from vicinal.site.settings import Node
 from vicinal.site.site import Site
 
-SERIAL_GAP = 1_000_000
-"""More revisions than all of a day's windows have, since a day's version is the sum of theirs."""
 MARGIN_S = 10.0
 """For the clocks of the lost nodes."""
 
@@ -109,9 +107,7 @@ def _header(site: Site, loss: Loss, nodes: list[Node], news: dict[str, News]) ->
         check_zones(new.pool.without_spares(new.nodes), new.pool.zones)
     now_s = _present_s(news.values())
     if cells := new.changes_since(old):
-        voids = (each.void for told in news.values() for each in told.timeline.retractions)
-        serial = 2 * max([0, *voids, *(each.serial for each in old.pool.rebuilds)]) + SERIAL_GAP
-        if serial > VOID_MAX:
+        if (serial := next_floor(site, cells)) > SERIAL_MAX:
             raise InputError("this site's versions cannot be raised any further; restore it from a backup")
         new = new.with_pool(rebuilds=(*old.pool.rebuilds, Rebuild(tuple(cells), now_s + MARGIN_S, serial)))
     return msgspec.structs.replace(

@@ -216,9 +216,7 @@ class Archiver:
         tick_s = min(max(self._quiet_s / 4, TICK_S_MIN), TICK_S_MAX)
         while True:
             await asyncio.sleep(TICK_S_MIN / 4)
-            voting = self._replica.voting
-            is_trusted = voting.caught_up or voting.regained.ranges
-            if not is_trusted or (horizons := self._find_horizons()) is None:
+            if not self._replica.voting.has_history or (horizons := self._find_horizons()) is None:
                 continue
             try:
                 busy = await self.step(horizons)

@@ -53,3 +53,8 @@ class Quorum(NamedTuple):
 
     def is_met_by(self, holders: Collection[str]) -> bool:
         return sum(node in holders for node in self.nodes) >= self.writers
+
+
+def claimed_by_most(claims: Collection[int]) -> int:
+    """The highest number that a majority of the claims reach."""
+    return sorted(claims)[-majority(len(claims))]

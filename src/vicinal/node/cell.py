@@ -113,6 +113,10 @@ class HeldCell:
     def has_caught_up(self) -> bool:
         return self._boot is not None and self._boot[1].voting.caught_up
 
+    def lost_before(self) -> int:
+        """`FloorClaim.own`"""
+        return self._boot[1].claim.own() if self._boot else FOREVER
+
     def trusted_from(self) -> int:
         return self._boot[1].voting.trusted.unbroken_from if self._boot else FOREVER
 

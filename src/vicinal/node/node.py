@@ -61,6 +61,7 @@ from vicinal.rpc.prefork import preforked
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
+from vicinal.site.floors import may_raise
 from vicinal.site.plan import Configuration
 from vicinal.site.settings import ip_address
 from vicinal.site.site import Site
@@ -255,6 +256,8 @@ class Node:
             raise_versions=raised,
             serial_floor=partial(site.serial_floor, name),
             rebuilt_before=partial(site.rebuilt_before, name),
+            raises_floors=partial(may_raise, site, name),
+            restored_s=self._member.restored_s,
             on_damage=self._mender.suspect,
         )
         return HeldCell(

@@ -153,6 +153,10 @@ class NodeServices:
     """A window's next serial must be above this, since replicas that are lost may have used any up to it."""
     rebuilt_before: Callable[[], int] = lambda: 0
     """The first window that has no such floor."""
+    raises_floors: Callable[[], bool] = lambda: False
+    """Whether the site gives the cell a floor once most of its replicas have lost their disks."""
+    restored_s: Callable[[], float | None] = lambda: 0.0
+    """`DiskMarks.restored_s`, or when all the site's disks were found empty. None until the node knows."""
     on_damage: Callable[[], None] = lambda: None
     """Called when the cell's worker cannot read something, which need not be the replica's own."""
 

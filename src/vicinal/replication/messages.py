@@ -80,6 +80,10 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """`Gatherer.taking_s`"""
     returns: int = 0
     """`Arrivals.returns`"""
+    lost_before: int = 0
+    """`FloorClaim.own`"""
+    rebuilt_before: int = 0
+    """`NodeServices.rebuilt_before`"""
 
 
 class AskToken(Message, frozen=True, tag="AskToken"):

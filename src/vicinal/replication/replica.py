@@ -39,6 +39,7 @@ from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.permissions import SERVE, STORE, VOTE, ReplicaPermissions
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
+from vicinal.replication.recovery.floor_claim import FloorClaim
 from vicinal.replication.recovery.gaps import RebuildGaps, missing_windows
 from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
@@ -107,7 +108,11 @@ class Replica:
             config, services.intake, clock, state, peers, proposer, background, self.able, gatherer, builder
         )
         self.tokens = StopTokens(config, clock, state, peers, voting, random)
-        self.repair = anti_entropy.AntiEntropy(config, state, peers, voting, scheduler.give_way, self.tokens)
+        self.losses = LossFinder(config, clock, voting, services.marks)
+        self.claim = FloorClaim(config, services, clock, peers, voting, self.losses)
+        self.repair = anti_entropy.AntiEntropy(
+            config, state, peers, voting, scheduler.give_way, self.tokens, self.claim.until_met
+        )
         self._backfill = Backfill(
             config, services.intake, clock, state, peers, voting, proposer, scheduler, gatherer, self.able
         )
@@ -119,13 +124,13 @@ class Replica:
         self._loaded_window = -1
         self._started_s = monotonic_s()
         self._outages = OutageFinder(config, clock)
-        self.losses = LossFinder(config, clock, voting, services.marks)
 
     async def load(self) -> None:
         await self.state.load()
         await self.tokens.load(self.services.marks.token)
         self._loaded_window = self._held_window()
         self.losses.load(self.state.oldest_window, self.state.newest_window, self._loaded_window)
+        self.claim.begin()
         if not self.config.peers:
             self._outages.hear_majority(self.state.newest_window)
 
@@ -310,6 +315,8 @@ class Replica:
             caught_up_for_s=max(at_s - self.voting.caught_up_s, 0.0),
             regained=self.voting.regained,
             taking_s=self.gatherer.taking_s(),
+            lost_before=self.claim.own(),
+            rebuilt_before=self.services.rebuilt_before(),
         )
 
     def _held_window(self) -> int:

@@ -109,7 +109,7 @@ class Header(msgspec.Struct, frozen=True):
 
 
 class Step(msgspec.Struct, frozen=True):
-    """All that the nodes may change without the authority: cells' replicas, and nodes' roles."""
+    """All that the nodes may change without the authority: cells' replicas and floors, and nodes' roles."""
 
     number: int
     first_window: int

@@ -33,7 +33,7 @@ class Move(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Rebuild(msgspec.Struct, frozen=True):
-    """These cells lost two replicas, which until `until_s` may have acknowledged and published anything."""
+    """These cells lost most replicas, which until `until_s` may have acknowledged and published anything."""
 
     cells: tuple[str, ...]
     until_s: float

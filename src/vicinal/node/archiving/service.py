@@ -231,9 +231,7 @@ class Archiving:
         known, looked_s, took_s = None, -math.inf, 0.0
         while True:
             await asyncio.sleep(until_tick_s(NOTICE_S))
-            if not any(
-                each.voting.caught_up or each.voting.regained.ranges for each in self._replicas.values()
-            ):
+            if not any(each.voting.has_history for each in self._replicas.values()):
                 continue
             settings = self._site.newest.number, self._site.keeping(now_s := self._node.now_s())
             fails = any(self._watch.failures) or any(each.failure for each in self._archivers.values())

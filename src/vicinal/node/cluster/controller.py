@@ -1,4 +1,4 @@
-"""Makes the configurations that need no operator: it moves replicas, and replaces dead nodes.
+"""Makes the configurations that need no operator: it moves replicas, replaces dead nodes and raises floors.
 
 Every registrar runs one. `vicinal.site.healing` gives the next step. A registrar that sees one to take asks
 the others to endorse it, which each does only if it arrives at the same step by itself. With a write
@@ -7,7 +7,7 @@ quorum's endorsements, the step is proposed like any other configuration.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -21,6 +21,7 @@ from vicinal.node.cluster.disk import on_disk
 from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.messages.cluster import AskEndorsement, Endorsement
 from vicinal.site.auth.endorsements import endorse
+from vicinal.site.floors import floors_due
 from vicinal.site.healing import Observation, next_step
 from vicinal.site.plan import LEAP_S, Contents, Step, endorsed_message, pack_configuration
 
@@ -39,10 +40,11 @@ class Controller:
         chain: ChainKeeper,
         detector: FailureDetector,
         caught_up: Callable[[], Collection[str]],
+        lost_before: Callable[[], Mapping[str, int]],
     ) -> None:
-        """`caught_up` gives the cells whose whole history this node has."""
+        """`caught_up` gives the cells whose whole history this node has, and `lost_before` its claims."""
         self._node, self._site, self._chain = node, node.site, chain
-        self._detector, self._caught_up = detector, caught_up
+        self._detector, self._caught_up, self._lost_before = detector, caught_up, lost_before
         self._confirmed = 0
         """The newest configuration that it has found on every quorum of registrars."""
 
@@ -74,6 +76,10 @@ class Controller:
         running = self._detector.running(site.newest.number) | {name: self._caught_up()}
         confirmed = self._confirmed == site.newest.number
         new = next_step(old, Observation(running, *silence, confirmed, self._just_moved(now_s), site.level))
+        if floors := floors_due(
+            site, self._detector.claims(site.newest.number) | {name: self._lost_before()}
+        ):
+            new = old.with_pool(rebuilds=old.pool.rebuilds + floors)
         if new == old or not self._chain.may_take_steps():
             return None
         first_window = max(site.settings.timing.window_at(now_s) + 1, site.earliest_change(now_s))

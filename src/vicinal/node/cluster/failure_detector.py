@@ -4,7 +4,7 @@ Silence does not count towards death while it looks like a fault of the network 
 those nodes would copy much history for nothing, and use up the spares.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from vicinal.aio import monotonic_s
@@ -30,6 +30,7 @@ class _Heard(NamedTuple):
     asked_s: float
     configuration: int
     caught_up: frozenset[str]
+    lost_before: Mapping[str, int]
 
 
 class FailureDetector:
@@ -45,8 +46,19 @@ class FailureDetector:
         """Someone has asked whether a node is safe to stop."""
         self._stop_wanted_s = monotonic_s()
 
-    def hear(self, peer: str, asked_s: float, configuration: int, caught_up: Collection[str]) -> None:
-        self._heard[peer] = _Heard(asked_s, configuration, frozenset(caught_up))
+    def hear(
+        self,
+        peer: str,
+        asked_s: float,
+        configuration: int,
+        caught_up: Collection[str],
+        lost_before: Mapping[str, int],
+    ) -> None:
+        self._heard[peer] = _Heard(asked_s, configuration, frozenset(caught_up), lost_before)
+
+    def claims(self, configuration: int) -> dict[str, Mapping[str, int]]:
+        """`News.lost_before`, of the peers that are `running`."""
+        return {peer: self._heard[peer].lost_before for peer in self.running(configuration)}
 
     def running(self, configuration: int = 0) -> dict[str, Collection[str]]:
         """The peers that answer and have this configuration, with the cells that each has caught up with."""

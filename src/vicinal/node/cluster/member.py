@@ -30,6 +30,7 @@ from vicinal.replication.permissions import SERVE, NodePermissions
 from vicinal.site.auth.tokens import Access
 from vicinal.site.membership import under_replicated
 from vicinal.site.plan import Configuration
+from vicinal.storage.maintenance.restoration import restored_s
 
 UPKEEP_S = 5.0
 
@@ -70,7 +71,7 @@ class Member:
         self.resends = Resends(node.data_dir, self._outages)
         self.retention = Retention(site, node.data_dir, node.clock, self._may_delete)
         self.detector = FailureDetector(name)
-        self._controller = Controller(node, self.chain, self.detector, self.caught_up)
+        self._controller = Controller(node, self.chain, self.detector, self.caught_up, self.lost_before)
         self._founding = FoundingVote(node, start_read)
         self._files = FileWatch(site, name)
         self._followed = {name}
@@ -185,15 +186,30 @@ class Member:
             doubted=self._start_read.doubts(),
             may_vote=not self.chain.protocol.unheard(),
             archive=site.settings.archive if for_operator and not site.first_to_sign_archive else None,
+            lost_before=self.lost_before(),
         )
 
     def caught_up(self) -> tuple[str, ...]:
         """The cells whose whole history this node has."""
         return tuple(name for name, cell in self._cells.items() if cell.has_caught_up())
 
+    def lost_before(self) -> dict[str, int]:
+        """Its replicas' claims. They wait while a change may be lost, whose number their floor would take."""
+        claims = {name: end for name, cell in self._cells.items() if (end := cell.lost_before())}
+        lacks = self._start_read.lacking() and not self._start_read.doubts()
+        if claims and (lacks or self._listeners.awaits_change() is not False):
+            return dict.fromkeys(claims, FOREVER)
+        return claims
+
+    def restored_s(self) -> float | None:
+        """See `NodeServices.restored_s`."""
+        if self._start_read.refusal(self.node.present_window(), self.node.running_s()):
+            return None
+        return restored_s(self.node.data_dir)
+
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
-        self.detector.hear(peer, asked_s, news.configuration, news.caught_up)
+        self.detector.hear(peer, asked_s, news.configuration, news.caught_up, news.lost_before)
         shared = any({peer, self.node.name} <= set(cell.replicas) for cell in self.node.site.newest.cells)
         self.resends.hear(peer, news.outages, shared)
         self._founding.hear(peer, news.founding, news.disk)

@@ -2,6 +2,8 @@
 
 import math
 
+import msgspec
+
 from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.configuration import Name, SharedSettings
 from vicinal.core.report import Withheld
@@ -62,6 +64,8 @@ class News(Message, frozen=True, tag="News"):
     """Whether it has heard enough registrars since its start to vote on a change."""
     awaits_change: bool | None = False
     """`TakeUp.awaits_change`, of any of its cells. Only the operator is told."""
+    lost_before: dict[str, int] = msgspec.field(default_factory=dict)
+    """By cell, each `FloorClaim.own` that is not zero."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

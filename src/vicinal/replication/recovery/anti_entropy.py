@@ -61,6 +61,7 @@ class AntiEntropy:
         voting: VotingFloor,
         give_way: Callable[[], Awaitable[None]],
         tokens: StopTokens,
+        until_floored: Callable[[], Awaitable[None]],
     ) -> None:
         self._config = config
         self._state = state
@@ -68,6 +69,7 @@ class AntiEntropy:
         self._voting = voting
         self._tokens = tokens
         self._give_way = give_way
+        self._until_floored = until_floored
         self._wanted: dict[str, Signal] = defaultdict(Signal)
         self._published: dict[str, int] = {}
         self._pages: dict[str, int] = {}
@@ -155,6 +157,7 @@ class AntiEntropy:
         self._booted_spans = list(await self._state.read(self._state.store.spans()))
         while not await self._catch_up_from(*self._config.donors):
             pass
+        await self._until_floored()
 
     async def _catch_up_from(self, sources: tuple[str, ...], peers: tuple[str, ...]) -> bool:
         """False if those changed meanwhile. Then it must begin again.

@@ -23,7 +23,7 @@ class LossFinder:
     ) -> None:
         self.marks = marks
         self._config, self._clock, self._voting = config, clock, voting
-        self._started_blank = False
+        self.started_blank = False
         self._oldest = FOREVER
         """The oldest window that any replica had when it was first heard."""
         self._heard: set[str] = set()
@@ -51,7 +51,7 @@ class LossFinder:
     @property
     def blank_s(self) -> float | None:
         """None unless it is blank. Then the time of an earlier start that was so too, or else infinity."""
-        if not self._started_blank or self._voting.caught_up:
+        if not self.started_blank or self._voting.caught_up:
             return None
         return math.inf if self.marks.blank_s is None else self.marks.blank_s
 
@@ -62,8 +62,8 @@ class LossFinder:
             config.timing.close_s(newest_window) < self.marks.restored_s
             and newest_window + 1 < config.end_window
         )
-        self._started_blank = newest_window < 0 or restored or self.marks.blank_s is not None
-        if self._started_blank:
+        self.started_blank = newest_window < 0 or restored or self.marks.blank_s is not None
+        if self.started_blank:
             self._blanks[config.node] = monotonic_s(), self.marks.blank_s or math.inf
 
     def hear(self, peer: str, heartbeat: Heartbeat) -> None:
@@ -140,6 +140,15 @@ class LossFinder:
         return not self._heard or (
             self._oldest != FOREVER and self._config.timing.close_s(self._oldest) < since_s
         )
+
+    def follows_history(self) -> bool | None:
+        """Whether some replica has a window from before this one was blank. None until it can tell."""
+        if not self._heard.issuperset(self._config.donors[1]):
+            return None
+        if self._oldest == FOREVER:
+            return False
+        since_s = self.next_blank_s()
+        return None if since_s is None else self._config.timing.close_s(self._oldest) < since_s
 
     def take(self) -> list[str]:
         """Once for each loss, the replicas of which a majority have lost what they held."""

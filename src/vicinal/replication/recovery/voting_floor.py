@@ -39,11 +39,20 @@ class VotingFloor:
         """The window from which this replica is trusted with all, even without a token."""
         self.regained = Windows()
         self.stopped = False
+        self.pinned = False
+        """Whether `first` must stay where it is until the replica has caught up. See `floor_claim`."""
+        self.has_copied = False
+        """Whether it has all that its peers had at its boot, even if it has yet to count as caught up."""
         self.caught_up_s = math.inf
 
     @property
     def caught_up(self) -> bool:
         return self.first == 0
+
+    @property
+    def has_history(self) -> bool:
+        """Whether what its disk lacks of older windows is no longer to be had from a peer."""
+        return self.caught_up or self.has_copied or bool(self.regained.ranges)
 
     @property
     def trusted(self) -> Windows:
@@ -79,7 +88,7 @@ class VotingFloor:
         The gateways must be heard too, since that time stands still while the peer's machine is suspended.
         A leap that they know their clocks to have made counts only if a node's clock has that time too.
         """
-        if self.caught_up or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
+        if self.caught_up or self.pinned or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
             return
         offsets = [self._clock.wall_s() - monotonic_s, peer.wall_s - asked_s]
         if (gateways_s := self._clock.gateways_offset_s(monotonic_s)) is not None:

@@ -93,6 +93,6 @@ def note_loss(files: CellFiles, nodes: list[str]) -> None:
     """Like damage, it is a problem until the operator deletes the note."""
     reason = (
         f"data may be lost, as a majority ({', '.join(nodes)}) started on empty or older disks: what only "
-        "they held is gone unless gateways send it again, and versions may have gone back"
+        "they held is gone unless gateways send it again, or the archive has it"
     )
     set_aside(files.folder, [], reason)

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.timing import time_text
+from vicinal.core.timing import FOREVER, time_text
 from vicinal.replication.store import SPAN
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
@@ -41,7 +41,7 @@ from vicinal.storage.maintenance.manifest import (
     SavedSpan,
     read_manifest,
 )
-from vicinal.storage.maintenance.restoration import note_restoration
+from vicinal.storage.maintenance.restoration import mark_blank, note_restoration
 from vicinal.storage.serials import Span
 
 
@@ -81,6 +81,7 @@ def restore(
             ]
             losses += _put_back_stubs(source, target, saved)
             copy_checkpoint(source, target)
+            mark_blank(target, float(FOREVER))  # Even a cell that has ended may lack revisions.
             with closing(Disk(target)) as disk:  # Builds the index, so that the node starts quickly.
                 windows[cell] = sum(span.count for span in disk.spans.values())
                 losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]

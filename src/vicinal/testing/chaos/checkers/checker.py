@@ -19,6 +19,7 @@ from vicinal.live import warm
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
 from vicinal.site import paths
+from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.site import Site
 from vicinal.testing.chaos import history as record
 from vicinal.testing.chaos import liars, partners
@@ -384,6 +385,7 @@ class _Results:
                 return np.empty(0, ROW)
         rows = self._parsed[read.body].copy()
         rows["read"] = place
+        self._lower(rows, read)
         if read.ask not in (Ask.SPAN, Ask.FINAL_SPAN):
             if (early := rows["end_s"] > read.done_s + EARLY_S).any():
                 self._findings.broke(Promise.CLOSED, f"{self._things.describe(rows[early][0])} from {read}")
@@ -393,6 +395,13 @@ class _Results:
                 part: set(np.unique(windows[parts == part]).tolist()) for part in np.unique(parts).tolist()
             }
         return rows
+
+    def _lower(self, rows: Rows, read: Read) -> None:
+        """Takes off the floors that restores of all nodes gave, since those lose nothing here."""
+        restores = (each for each in self._history.faults if each.kind == "restore-all")
+        if ends_s := [each.recovered_s or math.inf for each in restores if each.start_s < read.done_s]:
+            rows["raised"] = (rows["start_s"] < max(ends_s)) * (rows["version"] // SERIAL_GAP * SERIAL_GAP)
+            rows["version"] -= rows["raised"]
 
     def _counts(self, sent: Sent) -> bool:
         return sent.settled_s < self._settled_s

@@ -30,9 +30,13 @@ ROW = np.dtype(
         *[("start_s", "i8"), ("end_s", "i8"), ("thing", "i4"), ("read", "i4"), ("version", "i8")],
         *[("stat", "u1"), ("status", "u1"), ("suspect", "?"), ("overloaded", "?")],
         *[(name, "f8") for name in ("observed", "confidence", "mean", "lo", "hi")],
+        ("raised", "i8"),
     ]
 )
-"""A `thing` is a sensor, or one kind in a district. `read` is the place of its read in the record."""
+"""A `thing` is a sensor, or one kind in a district. `read` is the place of its read in the record.
+
+After a restore of all nodes, readers were shown `version` plus `raised`.
+"""
 Rows = NDArray[Any]
 
 
@@ -129,6 +133,7 @@ class Things:
                 *(0, row.version, _CODES["stat"][row.stat], _CODES["status"][row.status], row.suspect),
                 *(row.reason == "overloaded", row.observed, row.confidence),
                 *(nan if value is None else value for value in (row.mean, row.lo, row.hi)),
+                0,
             )
             for row in _decode(body).results
         ]

@@ -61,6 +61,12 @@ class RowChecks:
         self._one_value(rows, same, corrected)
         self._report(Promise.FIRST, rows, self._first[rows["read"]] & (rows["version"] != 1))
         self._never_back(rows, result, self._done_s, self._asked_s, Promise.VERSION)
+        if rows["raised"].any():
+            shown = rows.copy()
+            shown["version"] += shown["raised"]
+            shown = shown[np.lexsort((shown["version"], result))]
+            self._never_back(shown, result, self._done_s, self._asked_s, Promise.VERSION)
+            self._findings.evidence["raised rows"] += int((rows["raised"] > 0).sum())
         fed = self._fed[rows["read"]]
         in_turn = np.arange(len(self._reads), dtype=np.float64)
         self._never_back(rows[fed], result[fed], in_turn, in_turn, Promise.FEED)

@@ -1,0 +1,43 @@
+# Versions after the loss of a whole site
+
+## The problem
+
+With all nodes restored or emptied, windows that had been exact under version 1 came back as unknown under version 1. The nodes filled
+in the gap after the backup before the gateways had sent everything again, and a dead gateway never does. [A rebuild](rebuilding.md) already
+raises a floor for this, but only its command makes one.
+
+## Who makes the floor
+
+| Option | Trouble |
+|---|---|
+| `apply` imposes it before it releases the restored nodes | With one node still away it cannot be decided safely, and that node fills in the gap later, with no command. Nodes in the operator's own folder never wait for `apply`. Two emptied disks beside a survivor need no `apply` either |
+| The nodes floor all windows up to the time of the edit | Live windows are being voted on meanwhile. A replica with the edit and one without it would use different Paxos instances for one window |
+| **Lost replicas claim the windows before their voting floor, and do not finish their catch-up until a step of the registrars has floored them** | Built. No majority can vote on such a window until then, and live windows wait for nothing |
+
+The floor is chosen for each cell, since each one doubles. A hundred cells that became ready one by one would otherwise use up 32 bits.
+A cell has room for eleven. After that it goes on without one, as before.
+
+The step takes a number in the chain. So it waits while a gateway or the archive shows a change that the nodes lack, which it would give up.
+For that, a replica now looks at the archive once it has copied from its peers, and not only once it has caught up.
+
+## What the model found
+
+The first version passed its live test, and was wrong twice. Writing `floors.pml` showed that a replica could finish on the word of
+peers that had finished before it, without having the floor itself. And a survivor that lacked the floor could still propose under the old serials.
+Now each asks its peers afresh, and waits until they have its floor.
+
+Spin then found a third history. A replica hears that no peer has lost anything, one of them loses its disk and claims, and the registrars
+add that claim to the first one's, which is about to lapse. It needs an answer to outlive its sender's restart by the 4 s that a claim takes. The
+questions now time out sooner. That is an assumption about time, and the model states it.
+
+## Cost
+
+Missed windows are filled in about 5 s later. Gateways send their whole spool again, as after a rebuild. A planned move of all nodes through backups
+raises the versions too, since the nodes cannot tell it from a loss.
+
+`vicinal chaos` has such a move, `restore-all`. Its checks now take the floor off every version, and check what readers were shown for going back.
+
+## Not covered
+
+- Plain copies of old disks, and empty ones in the operator's own folder. Nothing on them shows the loss.
+- A second loss that also takes the first one's edit, with `apply --accept-loss`. It gets the same floor again.

@@ -1,0 +1,65 @@
+"""Every disk of a site is lost, with results that readers have seen and that no gateway can send again."""
+
+import asyncio
+import shutil
+from collections import defaultdict
+
+import pytest
+
+from tests.node.changing import ChangingTier, exact_throughout, history, now
+from tests.node.tier import until
+from tests.site.cities import vicinal
+from vicinal.gateway.service import Gateway
+from vicinal.site.floors import SERIAL_GAP
+from vicinal.site.site import Site
+
+pytestmark = pytest.mark.live
+
+
+@pytest.mark.parametrize(("nodes", "backed_up"), [(3, True), (3, False), (1, True)])
+def test_no_version_is_given_to_a_second_value(tmp_path, request, nodes, backed_up):
+    tier = ChangingTier(tmp_path, nodes=nodes, gateways=4)
+    request.addfinalizer(tier.close)
+    (lost, *kept), names = tier.files, [node.name for node in tier.site.settings.nodes]
+    tier.start()
+    tier.start_gateways(kept)
+    tier.gateways[lost] = gateway = Gateway(tier.files[lost], tmp_path / "lost", listen=False)
+    running = asyncio.run_coroutine_threadsafe(gateway.run(), tier._loop)
+    tier.ready()
+    sensor, other, began = tier.temperature_sensor(lost), tier.temperature_sensor(kept[0]), now() + 1
+    exact_throughout(tier.client(), sensor, began, began + 1)
+    if backed_up:
+        vicinal("backup", *tier.folders("n1"), "--node", "n1", "--out", tmp_path / "backup")
+    end = now() + 3
+    exact_throughout(tier.client(), sensor, began, end)
+    values, versions = defaultdict(set), defaultdict(list)
+
+    def read(name):
+        with tier.client(name) as client:
+            rows = history(client, sensor, began, end)
+        for window, row in rows.items():
+            values[window, row["version"]].add((row["status"], row["mean"]))
+            versions[window].append(row["version"])
+        return end - 1 in rows and rows[end - 1]["status"] != "exact"
+
+    read("n1")
+    del tier.gateways[lost]
+    running.cancel()
+    tier.kill()
+    for name in names:
+        shutil.rmtree(tier.data(name))
+        if backed_up:
+            folder, *data = tier.folders(name)
+            vicinal("restore", folder, tmp_path / "backup", "--node", name, *data)
+    tier.start()
+    until(lambda: all(any("vicinal apply" in each for each in tier.problems(name)) for name in names))
+    said = vicinal("apply", tier.site.path)
+    for name in names:
+        until(lambda name=name: read(name))
+    assert max(map(len, values.values())) == 1
+    assert all(each == sorted(each) for each in versions.values())
+    assert "have risen by 1,000,000" in said and len(Site.open(tier.site.path).newest.pool.rebuilds) == 1
+    exact_throughout(tier.client(), other, began, end)
+    live = now() + 1
+    exact_throughout(tier.client(), other, live, live + 1)
+    assert history(tier.client(), other, live, live + 1)[live]["version"] < SERIAL_GAP
