@@ -1,9 +1,10 @@
 """The whole city starts after hours without power. The nodes fill in the missed windows beside live ones.
 
-Usage: python benchmarks/recovery/gap.py [--gateways 800] [--hours 1] [--minutes 3]
+Usage: python benchmarks/recovery/gap.py [--gateways 800] [--hours 1] [--minutes 3] [--round-trip-ms 0]
 """
 
 import os
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -24,7 +25,8 @@ from vicinal.testing.chaos import city
 from vicinal.testing.chaos import history as record
 from vicinal.testing.chaos.checkers import checker
 from vicinal.testing.chaos.checkers.verdict import Verdict
-from vicinal.testing.chaos.cluster import Field
+from vicinal.testing.chaos.cluster import Cluster, Field, between
+from vicinal.testing.chaos.packets import Shape, enter_own_network
 
 SET_UP_S = 10
 POLL_S = 2
@@ -44,11 +46,16 @@ class Result(msgspec.Struct):
     history: Verdict
 
 
-def measure(folder: Path, gateways: int, hours: float, minutes: float, seed: int = 0) -> Result:
+def measure(
+    folder: Path, gateways: int, hours: float, minutes: float, seed: int = 0, round_trip_s: float = 0.0
+) -> Result:
     timing = Timing()
     story = city.prepare(folder, gateways, minutes, seed, timing, history=30)
     set_up_s = SET_UP_S + warm.time_needed_s(Site.open(folder), story, 1)
-    with Field(folder, time.time() + set_up_s + BOOT_S + story.lead_in * timing.window_s) as field:
+    begin_s = time.time() + set_up_s + BOOT_S + story.lead_in * timing.window_s
+    with Cluster(folder, shaped=True, start_s=begin_s) if round_trip_s else Field(folder, begin_s) as field:
+        if isinstance(field, Cluster) and field.packets:
+            field.packets.shape(between(field.nodes, field.nodes), Shape(delay_s=round_trip_s / 2))
         story, cell = field.story, field.cells[0].id
         past = msgspec.structs.replace(story, lead_in=story.lead_in + round(3600 * hours / timing.window_s))
         past.save(field.records)
@@ -65,6 +72,7 @@ def measure(folder: Path, gateways: int, hours: float, minutes: float, seed: int
         while filled < len(missed) and time.time() < story.end_s:
             time.sleep(POLL_S)
             filled = min(len(reader.serials(missed.start, missed.stop)) for reader in readers)
+            print(f"{time.time() - start_s:.0f} s: {filled:,} of {len(missed):,}", file=sys.stderr)
         end_s, faults = time.time(), field.records / record.FAULTS
         core_s = {node: _core_s(psutil.Process(pid)) for node, pid in field.pids().nodes.items()}
         down = record.Fault("down", story.live_s, start_s, recovered_s=start_s, majority=False)
@@ -85,10 +93,13 @@ def main(
     hours: float = 1,
     minutes: float = 3,
     seed: int = 0,
+    round_trip_ms: Annotated[float, typer.Option(help="Between the nodes.")] = 0,
     keep: Annotated[Path | None, typer.Option(help="A new folder to run in.")] = None,
 ) -> None:
+    if round_trip_ms:
+        enter_own_network()
     with tempfile.TemporaryDirectory(prefix="vicinal-gap-") as scratch:
-        result = measure(keep or Path(scratch), gateways, hours, minutes, seed)
+        result = measure(keep or Path(scratch), gateways, hours, minutes, seed, round_trip_ms / 1000)
     print(msgspec.json.encode(result).decode())
     raise typer.Exit(result.history.exit_code or int(result.fill_s is None))
 

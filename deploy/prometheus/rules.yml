@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} has missed its 15 s deadline."
 
+      - alert: VicinalWindowsLate
+        expr: min by (cell) (vicinal_wait_seconds) > 15
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps publishing late. `vicinal status` names the cause."
+
       - alert: VicinalNoMajority
         expr: max by (cell) (vicinal_majority or 0 * vicinal_planned_cell) == 0
         for: 20s
@@ -55,7 +62,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has trouble with its disk or clock. `vicinal status` names it."
+          summary: "{{ $labels.instance }} has a problem. `vicinal status` names it."
 
       - alert: VicinalGatewaysSilent
         expr: min by (cell) (vicinal_silent_gateways / vicinal_gateways) > 0.02
@@ -95,3 +102,69 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its requests."
+
+  # One rule for each cause that a node can find. See docs/monitoring.md.
+  - name: vicinal-causes
+    rules:
+      - alert: VicinalDiskFull
+        expr: vicinal_cause{cause="disk_full"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write, as its disk is full; free some space, or set retention_days."
+
+      - alert: VicinalDiskFailed
+        expr: vicinal_cause{cause="disk_failed"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write; repair or replace the disk."
+
+      - alert: VicinalDiskLow
+        expr: vicinal_cause{cause="disk_low"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of disk; free some space, or set retention_days."
+
+      - alert: VicinalDiskSlow
+        expr: vicinal_cause{cause="disk_slow"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a slow disk; stop whatever else loads the disk, or get a faster one."
+
+      - alert: VicinalLinkCut
+        expr: vicinal_cause{cause="link_cut"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from another node; if that node runs, repair the network or the firewall between them."
+
+      - alert: VicinalLinkLossy
+        expr: vicinal_cause{cause="link_lossy"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a link that loses packets or flaps; have the network between the two nodes checked."
+
+      - alert: VicinalLinkNarrow
+        expr: vicinal_cause{cause="link_narrow"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a link that is full; give the link more bandwidth, or move other traffic off it."
+
+      - alert: VicinalLinkSlow
+        expr: vicinal_cause{cause="link_slow"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a slow link; bring the nodes within 0.3 s of each other."
+
+      - alert: VicinalCpuShort
+        expr: vicinal_cause{cause="cpu_short"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded; give it more cores, or stop whatever else takes them."

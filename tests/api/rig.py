@@ -24,6 +24,7 @@ from vicinal.replication.store import FOREVER, Value
 from vicinal.replication.trust import Windows
 from vicinal.results import codec
 from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus, ReceiverStatus
+from vicinal.schema.vitals import LinkVitals, Vitals
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.provisioning.create import create_site
@@ -179,8 +180,18 @@ class Protocol:
         counters |= {"reports_stored_plain": 4}
         counters |= {"link_datagrams": 3, "link_datagrams_taken": 2, "link_datagrams_shed": 0}
         receivers = [ReceiverStatus("hook", "webhook", "example.org", START_S, None, 0)]
+        vitals = Vitals(links=[LinkVitals(peer, bytes_per_s=1e6) for peer in peers])
         return NodeStatus(
-            self.node, time.time(), 0.0, peers, cells, gateways, [], counters, receivers=receivers
+            self.node,
+            time.time(),
+            0.0,
+            peers,
+            cells,
+            gateways,
+            [],
+            counters,
+            receivers=receivers,
+            vitals=vitals,
         )
 
     async def obstacles_to_stopping(self):

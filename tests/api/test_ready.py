@@ -81,3 +81,17 @@ def test_only_an_empty_or_restored_disk_lacks_history_until_it_has_caught_up(dis
         assert not restarted.replica.losses.lacks_history()
 
     play(story)
+
+
+@pytest.mark.parametrize(("has_majority", "status"), [(True, 503), (False, 200)])
+def test_a_node_that_serves_an_old_window_is_not_ready_unless_the_cell_has_lost_its_majority(
+    tmp_path, monkeypatch, has_majority, status
+):
+    async def waiting(protocol, original=Protocol.status):
+        own = await original(protocol)
+        return replace(own, cells=[replace(cell, wait_s=60.0, majority=has_majority) for cell in own.cells])
+
+    monkeypatch.setattr(Protocol, "status", waiting)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(W)
+        assert ("old window" in rig.get("/readyz", expect=status).get("detail", "")) == has_majority

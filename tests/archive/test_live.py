@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.archive.past import configure, sql, vicinal
-from tests.node.tier import Tier, until
+from tests.node.tier import Tier, status_of, until
 from vicinal.client import Client
 from vicinal.core.timing import DAY_S, SPAN, time_text
 from vicinal.site.site import Site
@@ -178,4 +178,6 @@ def test_evicted_history_is_read_revised_backed_up_and_handed_to_an_empty_node(t
                 held(site, node, each) == held(site, "n1", each) for each in (window, old.start)
             )
         )
+        url = site.reader_urls()[int(node[1:]) - 1]
+        until(lambda url=url: status_of(f"{url}/readyz?rollout=true")[0] == 200)
     assert exported(site, recent, out) == revised != before

@@ -14,6 +14,7 @@ from tests.api.rig import DARK, Protocol, Rig, W, small_city, until
 from tests.site.cities import vicinal
 from vicinal.core.timing import time_text
 from vicinal.schema.upstream import GatewayStatus
+from vicinal.schema.vitals import Diagnosis, LinkVitals, Vitals
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -139,3 +140,32 @@ def test_an_ended_cell_with_no_windows_left_has_no_age(tmp_path):
     with rig:
         ages = [line for line in rig.raw("/metrics")[1].splitlines() if b"window_age_seconds{" in line]
     assert [line.split(b'"')[1] for line in ages] == [b"p3-c1"]
+
+
+@pytest.mark.parametrize("late_on", [["n1", "n2"], ["n1", "n2", "n3"]])
+def test_a_window_that_was_late_on_every_replica_is_not_healthy(tmp_path, monkeypatch, late_on):
+    async def waited(self, sound=Protocol.status):
+        own = await sound(self)
+        return replace(own, cells=[replace(cell, wait_s=16.0 * (own.node in late_on)) for cell in own.cells])
+
+    monkeypatch.setattr(Protocol, "status", waited)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(now_window() + 60)
+        assert ("on time" in vicinal("status", rig.site.path, code=len(late_on) - 2)) == (len(late_on) == 2)
+
+
+@pytest.mark.parametrize("heard", [False, True])
+def test_a_node_that_a_peer_hears_is_not_down_and_only_then_is_its_link_cut(tmp_path, monkeypatch, heard):
+    async def measured(self, sound=Protocol.status):
+        cut = [Diagnosis("link_cut", "n3 has not answered", False, "n3")] * (self.node == "n1")
+        vitals = Vitals(links=[LinkVitals("n3", heard and not cut)])
+        return replace(await sound(self), vitals=vitals, diagnoses=cut)
+
+    monkeypatch.setattr(Protocol, "status", measured)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(now_window() + 60)
+        rig.stop("n3")
+        said = " ".join(vicinal("status", rig.site.path, code=1).split())
+        assert (
+            ("down:" not in said) == ("running, but" in said) == ("n1: n3 has not answered" in said) == heard
+        )

@@ -152,9 +152,9 @@ def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_t
             )
             await builder.build(1000, None, [])
             assert [each.job.overloaded for each in process.jobs_of(jobs.Build)] == [True]
-            return builder.problem()
+            return builder.is_overloaded()
 
-    assert ("overloaded" in run_virtual(story())) != refused
+    assert run_virtual(story()) != refused
 
 
 @pytest.mark.parametrize(("age_s", "review_s"), [(0.5, 6.5), (12, 1)])

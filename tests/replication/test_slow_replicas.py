@@ -87,7 +87,7 @@ def test_a_replica_with_a_slow_disk_yields_and_says_why(seed):
         assert (await city.watch(6))[1] == len(GATEWAYS)
         wait_s, fewest = await city.watch(40)
         assert wait_s < 2 and fewest == len(GATEWAYS)
-        assert ["disk is slow" in host.replica.pace.problem() for host in hosts] == [h is slow for h in hosts]
+        assert [host.replica.pace.slow_part() == "disk" for host in hosts] == [h is slow for h in hosts]
         slow.sync_s = 0.003
         await asyncio.sleep(60)
         assert slow.replica.able()

@@ -122,11 +122,11 @@ def test_a_replica_that_is_no_longer_greeted_does_not_stay_slow():
         Fleet(world, 12)
         host.sync_s = 1.0
         await asyncio.sleep(40)
-        assert "disk is slow" in host.replica.pace.problem()
+        assert host.replica.pace.slow_part() == "disk"
         for other in others:
             other.crash()
         await asyncio.sleep(MEMORY_S + 10)
-        assert host.replica.pace.problem() == ""
+        assert host.replica.pace.slow_part() == ""
 
     play(story)
 

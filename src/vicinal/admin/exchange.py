@@ -148,10 +148,16 @@ async def refuse_archived_change(client: AdminClient, news: dict[str, News]) -> 
                 f"{client.site.path} nor the nodes have; use the newest copy of the folder, or if none has "
                 "it, run `vicinal apply --accept-loss`"
             )
-        if not any(_is_looking(cell.replicas, news) for cell in client.site.newest.cells):
+        is_looking = any(_is_looking(cell.replicas, news) for cell in client.site.newest.cells)
+        if not (is_looking or any(each.awaits_store for each in news.values())):
             return
         await asyncio.sleep(LOOK_PAUSE_S)
         news = await ask_news(client, list(news))
+    if any(each.awaits_store for each in news.values()):
+        raise Unavailable(
+            "nothing is changed, since the restored nodes cannot read the archive, which may have a change "
+            f"that {client.site.path} lacks; mend its store, or run `vicinal apply --accept-loss`"
+        )
 
 
 def _is_looking(replicas: Sequence[str], news: dict[str, News]) -> bool:

@@ -144,15 +144,28 @@ class TakeUp:
         """Whether the archive shows that the site lacks a change. None while a lost disk has yet to look."""
         if self._spans_of(Awaited) and not self._is_outdated():
             return True
-        if not (self.is_due and self._lost_before) or self._failed or self._quiet_s() is None:
+        return None if self._may_lack_change() and not self._failed else False
+
+    def awaits_store(self) -> bool:
+        """Whether the replica waits for a floor, whose edit could give up a change that the store has."""
+        voting = self._replica.voting
+        return voting.has_copied and not voting.caught_up and self._may_lack_change()
+
+    def _may_lack_change(self) -> bool:
+        if not (self.is_due and self._lost_before) or self._quiet_s() is None:
             return False
         if (now_s := self._now_s()) is None:
-            return None
+            return True
         # No change is awaited that is older than the newest.
-        lost_before = min(self._lost_before, self._timing.window_at(self._boot_time_s(now_s)))
-        return None if self._timing.window_at(max(self._made_s(), default=0)) <= lost_before else False
+        made_s = max(self._made_s(), default=0)
+        return made_s <= self._boot_time_s(now_s) and self._timing.window_at(made_s) <= self._lost_before
 
     def problems(self) -> list[str]:
+        if self._failed and self.awaits_store():
+            return [
+                "earlier windows wait for the archive, which may have a change that was lost with the disks; "
+                "mend its store, or if that is gone too, run `vicinal apply --accept-loss`"
+            ]
         if not (spans := self._spans_of(Awaited)):
             return []
         return [

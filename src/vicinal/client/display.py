@@ -32,7 +32,7 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     )
     if survey.under_replicated:
         yield Text(f"Cells with under three working replicas: {survey.under_replicated:,}", "bold")
-    down = [node for node in survey.nodes if node.status is None and not node.overloaded]
+    down = [node for node in survey.nodes if node.is_down()]
     if len(down) > 1 and not all(c.majority for c in survey.cells):
         yield Text(
             "Start the nodes that are down. If two of a cell's are gone for good, see `vicinal rebuild`."
@@ -54,14 +54,23 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     if behind or not survey.hubs:
         yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     yield from _notices(survey)
+    yield from _troubles(survey)
+    yield from _coverage(survey)
+
+
+def _troubles(survey: Survey) -> Iterator[RenderableType]:
     problems = [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]
     problems += [f"{each.gateway}: {text}" for each in survey.gateways for text in each.problems()]
     problems += [f"{each.hub}: {text}" for each in survey.hubs for text in each.problems()]
     if problems:
         yield from _section("Problems", problems)
+    harmless = (
+        (node, each) for node, found in survey.diagnoses.items() for each in found if not each.is_problem
+    )
+    if strains := [f"{node}: {each.text}" for node, each in harmless]:
+        yield from _section("Disks, links and cores", strains)
     if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
         yield from _section("Warnings", list(warnings))
-    yield from _coverage(survey)
 
 
 def _notices(survey: Survey) -> Iterator[RenderableType]:
@@ -121,7 +130,8 @@ def _extension(survey: Survey) -> str:
 def _node(node: NodeView) -> tuple[str, ...]:
     if node.status:
         return node.name, node.url, _state(node.status)
-    return node.name, node.url, f"{'overloaded' if node.overloaded else 'down'}: {node.error}"
+    state = "down" if node.is_down() else "overloaded" if node.overloaded else "running, but gives no status"
+    return node.name, node.url, f"{state}: {node.error}"
 
 
 def _hub(hub: HubStatus) -> tuple[str, ...]:
@@ -148,7 +158,7 @@ def _cell(cell: CellView) -> tuple[str, ...]:
     newest = "none yet"
     if cell.newest_close_s is not None:
         newest = f"{time_text(cell.newest_close_s)}, {cell.age_s:,.0f} s ago"
-    state = "ended" if cell.ended else "overdue" if cell.overdue else "on time"
+    state = "ended" if cell.ended else "overdue" if cell.overdue else "late" if cell.late else "on time"
     delay = "" if cell.delay_s is None else f"{cell.delay_s:.2f} s"
     return cell.cell, state if cell.majority else "no majority", newest, delay, f"{cell.pending_reports:,}"
 

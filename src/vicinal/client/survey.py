@@ -12,6 +12,7 @@ from vicinal.schema.errors import Overloaded, RateLimited
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus, HubStatus
+from vicinal.schema.vitals import Cause, Diagnosis
 from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
@@ -28,6 +29,11 @@ class NodeView(msgspec.Struct):
     status: Status | None
     overloaded: bool = False
     """Whether it runs, and only had no room for the request."""
+    heard_by: list[str] = []
+    """If it gave no status, the nodes that it still answers. It then runs, and is not down."""
+
+    def is_down(self) -> bool:
+        return not (self.status or self.overloaded or self.heard_by)
 
 
 class CellView(msgspec.Struct):
@@ -44,6 +50,8 @@ class CellView(msgspec.Struct):
     coverage: list[Coverage]
     ended: bool = False
     """Whether a recut has replaced it."""
+    late: bool = False
+    """Whether one of its last three windows missed the deadline on every replica that answers."""
 
 
 class Survey(msgspec.Struct):
@@ -65,6 +73,8 @@ class Survey(msgspec.Struct):
     moving: list[str] = []
     """The cells with a replica that is moving to another node, or is about to."""
     hubs: list[HubStatus] = []
+    diagnoses: dict[str, list[Diagnosis]] = {}
+    """By node. A link counts as cut only if its other end runs."""
 
 
 def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
@@ -103,6 +113,12 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         _cell_view(*best[name]) if name in best else CellView(name, False, None, None, False, None, 0, [])
         for name in sorted({*best, *planned}, key=lambda name: (len(name), name))
     ]
+    prompt = {cell.cell for _, cell in views if cell.wait_s <= DEADLINE_S}
+    for cell in cells:
+        cell.late = cell.cell in best.keys() - prompt
+    for node in (node for node in nodes if not node.status):
+        node.heard_by = [each.node for each in statuses if _hears(each, node.name)]
+    diagnoses = _diagnoses(statuses, {node.name for node in nodes if not node.is_down()})
     silent = {
         each.gateway: each
         for name, (status, _) in best.items()
@@ -124,7 +140,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         and not any(hub.problems() for hub in hubs)
         and not any(status.problems or not all(status.peers.values()) for status in statuses)
         and all(cell.majority and cell.caught_up for _, cell in views)
-        and all(cell.majority and not cell.overdue for cell in cells),
+        and all(cell.majority and not (cell.overdue or cell.late) for cell in cells),
         nodes=nodes,
         outages=_outages(transport, nodes) if silent or hubs else [],
         cells=cells,
@@ -134,6 +150,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
         under_replicated=len(under_replicated(informed.replicas if informed else {}, caught_up)),
         moving=moving,
         hubs=hubs,
+        diagnoses=diagnoses,
         silence_unknown=sorted(
             name
             for name, (status, _) in best.items()
@@ -147,6 +164,20 @@ def _hubs(statuses: list[Status]) -> list[HubStatus]:
     views = [hub for status in statuses for hub in status.hubs]
     views.sort(key=lambda each: math.inf if each.silent_s is None else each.silent_s, reverse=True)
     return sorted({each.hub: each for each in views}.values(), key=lambda each: (len(each.hub), each.hub))
+
+
+def _hears(status: Status, peer: str) -> bool:
+    return any(link.peer == peer and link.is_heard for link in status.vitals.links)
+
+
+def _diagnoses(statuses: list[Status], running: set[str]) -> dict[str, list[Diagnosis]]:
+    found = {
+        status.node: [
+            each for each in status.diagnoses if each.cause != Cause.LINK_CUT or each.peer in running
+        ]
+        for status in statuses
+    }
+    return {node: each for node, each in found.items() if each}
 
 
 def _outages(transport: Transport, nodes: list[NodeView]) -> list[Outage] | None:

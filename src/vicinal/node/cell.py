@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import secrets
+from collections import deque
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -42,6 +43,7 @@ REST_S = 3600.0
 WAKE_S, ASK_S = 1.0, 2.0
 LEARNING_S_MAX = 30.0
 """A replica that has seen no window's reports by then may never do so, as all gateways may be silent."""
+LATE_WINDOWS, LATE_MEMORY_S = 3, 30.0
 _PROCESS = secrets.token_hex(8)
 
 
@@ -95,6 +97,8 @@ class HeldCell:
         self._replica: Replica | None = None
         """It may still be loading."""
         self._delay: tuple[int, float | None] = (-1, None)
+        self._late: deque[tuple[float, float]] = deque(maxlen=LATE_WINDOWS)
+        """When each of the newest windows was committed, and after how long."""
         self._trouble = ""
         self._unreadables = Unreadables()
 
@@ -250,7 +254,21 @@ class HeldCell:
             pending_reports=replica.state.waiting_reports,
             estimator=builder.worker.health,
             blank=replica.losses.lacks_history(),
+            wait_s=self.wait_s(),
         )
+
+    def wait_s(self) -> float:
+        """See `CellStatus.wait_s`."""
+        waits_s = [wait_s for at_s, wait_s in self._late if monotonic_s() - at_s < LATE_MEMORY_S]
+        if self._boot and self._publishes() and (newest := self._boot[1].state.newest_window) >= 0:
+            waits_s.append((self._clock.now_s(monotonic_s()) or 0.0) - self.config.timing.close_s(newest + 1))
+        return max([0.0, *waits_s])
+
+    def is_overloaded(self) -> bool:
+        return self._boot is not None and self._boot[2].worker.is_overloaded()
+
+    def slower_in(self) -> str:
+        return self._boot[1].pace.slow_part() if self._boot else ""
 
     def fitness(self) -> CellFitness:
         if self._boot is None:
@@ -274,7 +292,7 @@ class HeldCell:
         if self._boot is not None:
             store, replica, builder = self._boot
             trouble = "" if replica.voting.caught_up else self._trouble
-            found = [*replica.problems(), builder.worker.problem(), *store.problems, trouble]
+            found = [*replica.problems(), builder.worker.problem, *store.problems, trouble]
         found += map(str, list(self._unreadables.faults.values()))
         return [f"cell {self.config.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
@@ -357,5 +375,6 @@ class HeldCell:
         now_s = self._clock.now_s(monotonic_s())
         fetched = not self._boot or value.window < self._boot[1].voting.first  # Its age is not a delay.
         if value.window > self._delay[0] and now_s is not None and not fetched:
-            self._delay = (value.window, now_s - self.config.timing.close_s(value.window))
+            self._delay = (value.window, delay_s := now_s - self.config.timing.close_s(value.window))
+            self._late.append((monotonic_s(), delay_s))
         self._on_commit(self.config.cell, value)

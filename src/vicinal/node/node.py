@@ -28,6 +28,8 @@ from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster.config_repair import ConfigRepair
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.member import Listeners, Member
+from vicinal.node.diagnosis.causes import diagnose
+from vicinal.node.diagnosis.monitor import Monitor
 from vicinal.node.holdings import Holdings
 from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
@@ -50,6 +52,7 @@ from vicinal.node.restarts.safety import StopSafety
 from vicinal.node.restarts.stop import CleanStop
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
+from vicinal.node.rpc.traffic import LinkTraffic
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import WORKER, Pool
 from vicinal.replication.clock import AGREEMENT_S
@@ -92,7 +95,7 @@ class Node:
         )
         self._clock = self._timekeeper.clock
         access = Access(site.path, data_dir, site.is_alone(name), self._now_s)
-        self._mesh = mesh = Mesh(site, name, access, background, self._edit_in_use)
+        self._mesh = mesh = Mesh(site, name, access, background, self._edit_in_use, self._first_live)
         intact = json.loads(os.environ.pop(_INTACT, "{}"))
         self._context = NodeContext(site, name, data_dir, mesh, self._clock, background, intact=intact)
         self._cells: dict[str, HeldCell] = {}
@@ -105,12 +108,16 @@ class Node:
         self._routes = Routes(site, background, self._now_s)
         self._mender = ConfigRepair(site, name, data_dir, mesh, background)
         self._losses = LossRecords(site, data_dir, self._cells)
+        self._monitor = Monitor(self._context)
         listeners = Listeners(
             on_configuration=self._take_up,
             awaits_change=lambda: self._archiving.awaits_change(),
+            awaits_store=lambda: self._archiving.awaits_store(),
             on_vote=lambda: self._reads.withdraw(),
             on_credentials=lambda: self._reads.credentials_changed.fire(),
             until_credentials_obeyed=lambda: self._reads.until_credentials_obeyed(),
+            on_answer=self._monitor.note_answer,
+            disk=self._monitor.disk.vitals,
         )
         self._member = member = Member(self._context, access, self._cells, listeners)
         self._archiving = Archiving(self._context, member.retention)
@@ -189,6 +196,7 @@ class Node:
                 self._reads.run(),
                 self._notifier.run(),
                 self._member.run(),
+                self._monitor.run(),
                 self._mender.run(),
                 self._keep_time(),
                 self._member.resends.run(),
@@ -217,6 +225,9 @@ class Node:
         if now_s is None or (clock.refused_s and not clock.witnessed):
             return False
         return now_s >= (clock.timeline.end_s or 0) - AGREEMENT_S
+
+    def _first_live(self) -> int:
+        return self._ingest.admission.first_live(self._now_s())
 
     def _edit_in_use(self) -> int:
         return self._member.epochs.edit_in_use
@@ -258,6 +269,7 @@ class Node:
             rebuilt_before=partial(site.rebuilt_before, name),
             raises_floors=partial(may_raise, site, name),
             restored_s=self._member.restored_s,
+            traffic=LinkTraffic(self._mesh, self._link.made_by),
             on_damage=self._mender.suspect,
         )
         return HeldCell(
@@ -313,6 +325,8 @@ class Node:
         """See `Fitness.lack`."""
         if self.clean_stop.begun:
             return "is stopping"
+        if not self._monitor.disk.vitals().can_write():
+            return "cannot write"
         if not self._member.chain.has_settled():
             return "is not sure of the newest change"
         if self._clock.vouched_s(monotonic_s()) is None:
@@ -323,7 +337,9 @@ class Node:
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
-        problems = [problem for cell in self._cells.values() for problem in cell.problems()]
+        diagnoses = diagnose(vitals := self._monitor.vitals(self._cells.values()))
+        problems = [each.text for each in diagnoses if each.is_problem]
+        problems += [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += [*self._member.problems(), *self._mender.problems.values(), *self._archiving.problems()]
         awake = [
             cell for name, cell in self._cells.items() if range(*self._site.span(name)) and not cell.resting
@@ -368,6 +384,8 @@ class Node:
             level=self._site.level,
             caught_up=self._member.caught_up(),
             under_replicated=self._member.under_replicated(),
+            vitals=vitals,
+            diagnoses=diagnoses,
         )
 
 

@@ -82,7 +82,7 @@ class ParentUpstream:
         self.access = access = Access(site.path, data_dir, confirmed=site.is_alone(node))
         access.clock_agreed = False
         self._background = Background()
-        self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
+        self._mesh = Mesh(site, node, access, self._background)
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
         self.configured = asyncio.Event()
         self._drain: Drain | None = None
@@ -109,8 +109,8 @@ class ParentUpstream:
             if node == self._node:
                 call = self.connection.ask_now(reader.Confirm(claims, len(self._site.plans), alone=True))
             else:
-                call = self._quick.ask_now(node, reader.Holds(claims)) or self._background.attempt(
-                    self._quick.call(node, SITE, reader.Holds(claims), CHECK_S)
+                call = self._mesh.ask_now(node, reader.Holds(claims)) or self._background.attempt(
+                    self._mesh.call(node, SITE, reader.Holds(claims), CHECK_S)
                 )
         except Unavailable:
             asyncio.get_running_loop().call_soon(then, list[bool]())
@@ -126,8 +126,8 @@ class ParentUpstream:
         return told.windows
 
     async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
-        mesh, relay = self._bulk if bulk else self._quick, reader.Relay(cell, request, timeout_s)
-        relayed: reader.Relayed = await mesh.call(node, SITE, relay, timeout_s, cancellable=True)
+        relay = reader.Relay(cell, request, timeout_s)
+        relayed: reader.Relayed = await self._mesh.call(node, SITE, relay, timeout_s, True, bulk)
         return relayed.answer
 
     def answer_with(self, handler: Callable[[str, bytes], Awaitable[bytes]]) -> None:

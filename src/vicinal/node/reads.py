@@ -170,6 +170,7 @@ class ReadProcess:
             case asks.Confirm(claims, plan, alone=True):
                 return self.holds(claims, plan)
             case asks.Confirm(claims, plan):
+                self._check_plan(plan)  # Its refusal says more than that of a replica which waits for it.
                 holds = await self._cell(claims[0].cell).confirm(claims)
                 self._check_plan(plan)
                 return asks.Confirmed(holds)

@@ -59,6 +59,18 @@ class Intake:
         """Told of live reports as they arrive."""
 
 
+class Traffic:
+    """What the node sees of its links. As it stands here, they carry everything at once."""
+
+    def is_arriving(self, peer: str) -> bool:
+        """Whether a large message of a live window is on its way from the peer just now."""
+        return False
+
+    def is_full(self, peer: str) -> bool:
+        """Whether backlog or old blocks have lately had to queue for the link, either way."""
+        return False
+
+
 class KeepsAll:
     """How much history the site keeps. As it stands here, all of it."""
 
@@ -145,6 +157,7 @@ class NodeServices:
     level: Callable[[], int] = lambda: levels.NEWEST
     """The site's."""
     intake: Intake = field(default_factory=Intake)
+    traffic: Traffic = field(default_factory=Traffic)
     retention: KeepsAll = field(default_factory=KeepsAll)
     marks: DiskMarks = field(default_factory=DiskMarks)
     raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]

@@ -126,6 +126,9 @@ class Share(Message, frozen=True, tag="Share"):
             return cls(None, [], via, packs)
         return cls(unpacked(packs), [gateway for pack in packs for gateway in pack.gateways], via)
 
+    def newest_window(self) -> int:
+        return max((each.window for each in self._loose or self._packs), default=0)
+
     def packs(self) -> list[Pack]:
         """One for each window."""
         return self._packs if self._loose is None else packed(self._loose, self._gateways)

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.replication.interfaces import Network, ReplicaConfig
+from vicinal.replication.interfaces import Network, ReplicaConfig, Traffic
 from vicinal.replication.messages import Heartbeat, Hello, Reply, Request, SourceRequest
 from vicinal.replication.timeline import Timeline
 from vicinal.replication.trust import Windows
@@ -34,7 +34,9 @@ class Peers:
         network: Network,
         background: Background,
         timeline: Callable[[], Timeline] = Timeline,
+        traffic: Traffic | None = None,
     ) -> None:
+        self.traffic = traffic or Traffic()
         self._timeline = timeline
         self._doubles: dict[str, tuple[float, float]] = {}
         self._config = config
@@ -161,6 +163,7 @@ class Peers:
             peer: said
             for peer, said in self.heard().items()
             if now_s - self._greeted_s.get(peer, now_s) < self._prompt_s(peer)
+            or self.traffic.is_arriving(peer)
         }
 
     def _prompt_s(self, peer: str) -> float:

@@ -93,7 +93,7 @@ class Replica:
         self.state = state = DurableState(
             store, builder.committed, lambda w: clock.timeline.void_serials(w, config.cell)
         )
-        self.peers = peers = Peers(config, network, background, lambda: clock.timeline)
+        self.peers = peers = Peers(config, network, background, lambda: clock.timeline, services.traffic)
         self.pace = Pace(peers)
         booted_s = monotonic_s() if booted_s is None else booted_s
         self.voting = voting = VotingFloor(config, clock, booted_s, services.retention)
@@ -118,6 +118,7 @@ class Replica:
         )
         self.gaps = RebuildGaps(config, clock, state, voting, services.rebuilt_before)
         self._intake: Batcher[Pack] = Batcher(background, self._replicate, self._linger_s)
+        self._backlog: Batcher[Pack] = Batcher(background, self._replicate, self._linger_s)
         self._direct_senders = DirectSenders()
         self._peers_changed = Signal()
         self._unsynced = 0
@@ -209,12 +210,15 @@ class Replica:
         """How long gateways should keep reports for old windows before they offer them again, or zero."""
         return self._backfill.refusal_s()
 
-    def take(self, packs: Sequence[Pack]) -> asyncio.Task[None]:
+    def take(self, packs: Sequence[Pack], late: bool = False) -> asyncio.Task[None]:
         """Takes packs that name their gateways. Await the `outcome` of the task, which others share.
 
-        It ends once a majority has them on disk. That holds for a repeated report too.
+        It ends once a majority has them on disk. That holds for a repeated report too. Those that are `late`
+        travel apart, so that no live one waits for them.
         """
         self.peers.check_reachable()
+        if late:
+            return self._backlog.add(packs)
         stored = self._intake.add(packs)
         newest = max([pack.window for pack in packs], default=0)
         for pack in packs:
@@ -280,7 +284,7 @@ class Replica:
             f"window {window} has other contents on a peer; replace the node that was given foreign files"
             for window in self.repair.disputed.values()
         ]
-        return [self.state.write_failure, self.pace.problem(), *self.peers.problems(), *disputes]
+        return [self.state.write_failure, *self.peers.problems(), *disputes]
 
     def _heartbeat(self, hello: Hello) -> Heartbeat:
         clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure()

@@ -2,6 +2,8 @@
 
 A frame is its length, a call number, a kind, and a MessagePack message. Call numbers belong to the
 connection, so a reply can never reach a later boot.
+
+On a *paced* connection, calls and replies travel in pieces, each a frame of its own. See `pacer`.
 """
 
 import asyncio
@@ -17,10 +19,16 @@ import msgspec
 from vicinal import __version__
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.rpc.pacer import Key, Pacer
 
 log = logging.getLogger(__name__)
 FRAME_BYTES_MAX = 1 << 29
 UNSENT_BYTES_MAX = 1 << 25
+MOVING_S_MAX = 120.0
+"""On a paced connection, a call outlasts its timeout for up to this long, while its bytes are moving."""
+ARRIVING_S = 0.75
+"""Longer than a lost packet or a TLS record takes on a narrow link."""
+TRICKLE_S = 0.25
 _HEADER = struct.Struct("<IQB")
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -33,6 +41,13 @@ class _Kind(IntEnum):
     REFUSAL = 2
     CANCELLABLE_CALL = 3
     CANCEL = 4
+    PACE = 5
+    """From level 4 on, like those below: the receiver is to pace its frames too."""
+    CALL_PIECE = 6
+    """With no payload, it withdraws the pieces before it."""
+    REPLY_PIECE = 7
+    ARRIVED = 8
+    """Its number counts pieces."""
 
 
 class RpcConnection(asyncio.Protocol):
@@ -45,15 +60,20 @@ class RpcConnection(asyncio.Protocol):
         handler: Handler | None = None,
         frame_bytes_max: int = FRAME_BYTES_MAX,
         at_once: Callable[[Any], object] = lambda _: None,
+        may_pace: bool = False,
     ) -> None:
-        """`at_once` sees each call first. What it answers costs no task, and None leaves it to `handler`."""
+        """`at_once` sees each call first. What it answers costs no task, and None leaves it to `handler`.
+
+        Unless the other end `may_pace`, it cannot have more than one unfinished frame kept for it.
+        """
+        self._may_pace = may_pace
         self._at_once = at_once
         self._name = name
         self._decode = incoming.decode
         self._handler = handler
         self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
-        self._unsent: list[bytes] = []
+        self._unsent: list[bytes | memoryview] = []
         self._flushing = False
         """A `_write` is on its way."""
         self._calls: dict[int, asyncio.Future[Any]] = {}
@@ -61,6 +81,16 @@ class RpcConnection(asyncio.Protocol):
         self._number = 0
         self._background = Background()
         self._transport: asyncio.Transport | None = None
+        self.pacer: Pacer | None = None
+        self._pieces: dict[Key, bytearray] = {}
+        self._arrived = self._acknowledged = 0
+        """Pieces of the other end and of this one, by the data that is being read."""
+        self._moved_s = float("-inf")
+        """When the last piece of either end arrived."""
+        self._whole_s = self.trickled_s = float("-inf")
+        """When it last had no unfinished pieces, and when it last had had some for `TRICKLE_S`."""
+        self._awaited: set[int] = set()
+        """On a paced connection, the calls that are being answered, and that their caller still waits for."""
         self.heard_s = monotonic_s()
         self.opened, self.closed = asyncio.Event(), asyncio.Event()
 
@@ -71,15 +101,20 @@ class RpcConnection(asyncio.Protocol):
         """
         reply = self._request(_Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message)
         number = self._number
-        timer = asyncio.get_running_loop().call_later(timeout_s, self._resolve, number, None)
+        timer: asyncio.TimerHandle | asyncio.Task[None]
+        if self.pacer and not cancellable:
+            timer = self._background.attempt(self._expire(number, timeout_s))
+        else:
+            timer = asyncio.get_running_loop().call_later(timeout_s, self._resolve, number, None)
         answer = None
         try:
             answer = await reply
         finally:
             timer.cancel()
             self._calls.pop(number, None)
-            if cancellable and answer is None:
+            if (cancellable or self.pacer) and answer is None:
                 with suppress(Unavailable):
+                    self._withdraw((number, False))
                     self._send(number, _Kind.CANCEL, None)
         if answer is None:
             raise Unavailable(f"{self._name} did not answer within {timeout_s:g} s")
@@ -96,8 +131,22 @@ class RpcConnection(asyncio.Protocol):
             self._write()
 
     def tell(self, message: object) -> None:
-        """A call whose answer nobody waits for."""
+        """A call whose answer nobody waits for. It is not for a paced connection."""
         self._send(0, _Kind.CALL, message)
+
+    def pace(self) -> None:
+        """Paces both ends from now on."""
+        if self.pacer is None:
+            self._send(0, _Kind.PACE, None)
+            self.pacer = Pacer(self._send_piece)
+
+    def is_receiving(self) -> bool:
+        """Whether a large frame is arriving just now."""
+        return bool(self._buffer and self._transport) and monotonic_s() - self.heard_s < ARRIVING_S
+
+    def socket(self) -> Any:
+        """None unless it is open."""
+        return self._transport and self._transport.get_extra_info("socket")
 
     def close(self) -> None:
         if self._transport is not None:
@@ -117,8 +166,22 @@ class RpcConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.heard_s = monotonic_s()
-        buffer = self._buffer
-        buffer += data
+        if not self._pieces:
+            self._whole_s = self.heard_s
+        elif self.heard_s - self._whole_s > TRICKLE_S:
+            self.trickled_s = self.heard_s
+        self._buffer += data
+        self._read_frames(self._buffer)
+        if self.pacer:
+            if self._arrived:
+                self._queue(self._arrived, _Kind.ARRIVED, b"")
+            if self._arrived or self._acknowledged:
+                self._moved_s = self.heard_s
+            self.pacer.acknowledge(self._acknowledged)
+            self._arrived = self._acknowledged = 0
+
+    def _read_frames(self, buffer: bytearray) -> None:
+        """Handles its whole frames, and leaves the rest."""
         while len(buffer) >= _HEADER.size:
             size, number, kind = _HEADER.unpack_from(buffer)
             end = _HEADER.size + size
@@ -146,7 +209,9 @@ class RpcConnection(asyncio.Protocol):
             except VicinalError:
                 answer = None
             if answer is None:
-                self._background.attempt(self._answer(number, request))
+                if self.pacer:
+                    self._awaited.add(number)
+                self._background.attempt(self._answer(number, request, paced=bool(self.pacer)))
             else:
                 self._flushing = True
                 self._reply(number, _Kind.REPLY, answer)
@@ -159,8 +224,44 @@ class RpcConnection(asyncio.Protocol):
         elif kind == _Kind.CANCEL:
             if number in self._cancellable:
                 self._cancellable[number].cancel()
-        else:
+            self._awaited.discard(number)
+            self._withdraw((number, True))
+        elif kind == _Kind.REFUSAL:
             self._resolve(number, Unavailable(msgspec.msgpack.decode(payload, type=str)))
+        else:
+            self._receive_paced(number, kind, payload)
+
+    def _receive_paced(self, number: int, kind: int, payload: bytearray) -> None:
+        if kind == _Kind.PACE and self._may_pace:
+            self.pacer = self.pacer or Pacer(self._send_piece)
+        elif kind == _Kind.ARRIVED and self.pacer:
+            self._acknowledged += number
+        elif kind in (_Kind.CALL_PIECE, _Kind.REPLY_PIECE) and self.pacer:
+            self._add_piece((number, kind == _Kind.REPLY_PIECE), payload)
+        else:
+            raise msgspec.DecodeError(f"a frame of kind {kind} is not expected")
+
+    def _add_piece(self, key: Key, piece: bytearray) -> None:
+        frame = self._pieces.pop(key, bytearray())
+        if piece:
+            self._arrived += 1
+            frame += piece
+            self._read_frames(frame)
+            if frame:
+                self._pieces[key] = frame
+
+    async def _expire(self, number: int, timeout_s: float) -> None:
+        """The time counts from when the call or its reply was last seen to be on its way."""
+        began_s = since_s = monotonic_s()
+        while monotonic_s() < since_s + timeout_s:
+            await asyncio.sleep(timeout_s / 5)
+            if (self.pacer and self.pacer.is_sending((number, False))) or (number, True) in self._pieces:
+                since_s = min(max(since_s, self._moved_s), began_s + MOVING_S_MAX)
+        self._resolve(number, None)
+
+    def _withdraw(self, key: Key) -> None:
+        if self.pacer and self.pacer.withdraw(key):
+            self._send_piece(key, b"")
 
     def _decline(self, number: int, kind: int, error: msgspec.ValidationError) -> None:
         """Fails only the call that a well-formed but unknown message belongs to."""
@@ -180,7 +281,7 @@ class RpcConnection(asyncio.Protocol):
         if reply is not None and not reply.done():
             reply.set_result(answer)
 
-    async def _answer(self, number: int, request: object) -> None:
+    async def _answer(self, number: int, request: object, paced: bool = False) -> None:
         try:
             if self._handler is None:
                 raise Unavailable("this end takes no calls")
@@ -190,7 +291,9 @@ class RpcConnection(asyncio.Protocol):
         except Exception as error:
             log.exception("a call from %s failed", self._name)
             kind, message = _Kind.REFUSAL, f"internal error: {error!r}"
-        self._reply(number, kind, message)
+        if not paced or number in self._awaited:
+            self._awaited.discard(number)
+            self._reply(number, kind, message)
 
     def _reply(self, number: int, kind: _Kind, message: object) -> None:
         try:
@@ -203,11 +306,22 @@ class RpcConnection(asyncio.Protocol):
         transport = self._transport
         if transport is None or transport.is_closing():
             raise Unavailable(f"the connection to {self._name} was lost")
-        if transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
+        pacer = None if kind == _Kind.CANCEL else self.pacer
+        if transport.get_write_buffer_size() + (pacer.queued_bytes if pacer else 0) > UNSENT_BYTES_MAX:
             raise Unavailable(f"{self._name} is not reading")
         payload = _encode(message)
         if len(payload) > FRAME_BYTES_MAX:
             raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
+        if pacer:
+            is_reply = kind in (_Kind.REPLY, _Kind.REFUSAL)
+            pacer.add((number, is_reply), _HEADER.pack(len(payload), number, kind) + payload)
+        else:
+            self._queue(number, kind, payload)
+
+    def _send_piece(self, key: Key, piece: bytes | memoryview) -> None:
+        self._queue(key[0], _Kind.REPLY_PIECE if key[1] else _Kind.CALL_PIECE, piece)
+
+    def _queue(self, number: int, kind: _Kind, payload: bytes | memoryview) -> None:
         if not self._flushing:
             self._flushing = True
             asyncio.get_running_loop().call_soon(self._write)

@@ -7,6 +7,7 @@ import msgspec
 
 from vicinal.replication.store import Claim
 from vicinal.replication.trust import Windows
+from vicinal.schema.vitals import Diagnosis, Vitals
 
 if TYPE_CHECKING:
     from vicinal.alerts.stoppages import Stoppage
@@ -33,6 +34,8 @@ class CellStatus(msgspec.Struct, frozen=True):
     """`Estimator.health()`"""
     blank: bool = False
     """Whether it started on an empty or restored disk, and may still lack history that its peers have."""
+    wait_s: float = 0.0
+    """The longest that a window has waited after its close: the next one, or one of the last three."""
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):
@@ -126,6 +129,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """By cell, the first window that the archive still waits for."""
     began_s: int | None = None
     """When the site first ran. Windows that are missed from then on are filled in."""
+    vitals: Vitals = Vitals()
+    diagnoses: list[Diagnosis] = []
     fallen_back: int = 0
     """The gateways that bring their reports here over HTTPS, because their datagrams get no answer."""
     hubs: list[HubStatus] = []

@@ -18,9 +18,9 @@ class Observation:
     """What one node sees of all the nodes, itself included."""
 
     running: Mapping[str, Collection[str]]
-    """The nodes that answer and have the newest configuration, each with the cells it has caught up with."""
+    """The nodes that answer, can write and have the newest configuration, each with its caught-up cells."""
     silent: Collection[str] = ()
-    """The nodes that have missed several calls."""
+    """The nodes that have missed several calls, or could not write at them."""
     dead: Collection[str] = ()
     """The nodes that have been silent for long enough to be replaced."""
     abandoned: Collection[str] = ()
@@ -31,6 +31,8 @@ class Observation:
     """The cells whose gateways may have yet to hear of the last move."""
     level: int = levels.NEWEST
     """The site's."""
+    strained: Collection[str] = ()
+    """The nodes whose disks are nearly full or slow. Such a spare is the last to be chosen."""
 
     def have_caught_up(self, nodes: Collection[str], cell: str) -> bool:
         return all(cell in self.running.get(node, ()) for node in nodes)
@@ -75,7 +77,8 @@ def _replace_dead(old: Membership, seen: Observation) -> Membership:
     for node in dead:
         cells = [cell for cell in new.replicas if node in new.target(cell) and len(new.target(cell)) > 1]
         busy = set[str]().union(*map(new.target, cells), *(new.replicas[cell] for cell in cells))
-        ready = (each for each in new.pool.spares if each in seen.running and each not in busy)
+        ready = [each for each in new.pool.spares if each in seen.running and each not in busy]
+        ready.sort(key=lambda each: each in seen.strained)
         if cells and (spare := next((each for each in ready if zones.get(each) == zones.get(node)), None)):
             spares = [each for each in new.pool.spares if each != spare] + [node] * (node in new.nodes)
             new = new.with_targets({cell: substituted(new.target(cell), node, spare) for cell in cells})

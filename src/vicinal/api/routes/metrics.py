@@ -23,6 +23,7 @@ from vicinal.outages import record
 from vicinal.results.selection import Selection
 from vicinal.schema.health import coverage_of
 from vicinal.schema.upstream import CellStatus, NodeStatus
+from vicinal.schema.vitals import Cause
 
 DISTRICT_ROWS = Selection(stats=("avg", "leq"))
 ESCAPES = str.maketrans({"\\": r"\\", "\n": r"\n", '"': r"\""})
@@ -69,6 +70,7 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
     scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
     if status:
         _add_node(scrape, status)
+        _add_vitals(scrape, status)
         for planned in node.planned_cells(status):
             scrape.add("planned_cell", "One for each cell of the plan in force, on any node", 1, cell=planned)
         for cell in status.cells:
@@ -117,6 +119,22 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
         scrape.add(f"{re.sub('[^a-z0-9]+', '_', name)}_total", f"{name} since the node started", count)
 
 
+def _add_vitals(scrape: Scrape, status: NodeStatus) -> None:
+    vitals, found = status.vitals, {each.cause for each in status.diagnoses}
+    for cause in Cause:
+        scrape.add("cause", "Whether this node finds that cause of trouble", cause in found, cause=cause)
+    scrape.add("disk_free_bytes", "On the disk of the data folder", vitals.disk.free_bytes)
+    scrape.add("disk_sync_seconds", "How long a small synced write takes there", vitals.disk.sync_s)
+    scrape.add("timer_lag_seconds", "How late the main process's timers run", vitals.lag_s)
+    for link in vitals.links:
+        for name, meaning, value in (
+            ("peer_round_trip_seconds", "The least of the last few", link.round_trip_s),
+            ("peer_loss_ratio", "The share of packets to the peer that are sent again", link.loss),
+            ("peer_rate_bytes_per_second", "What the link carried when it was last full", link.bytes_per_s),
+        ):
+            scrape.add(name, meaning, value, peer=link.peer)
+
+
 def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStatus) -> None:
     if not node.catalog.knows(cell.cell):
         return
@@ -133,6 +151,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
         ("catch_up_remaining_windows", "Windows yet to fetch", cell.catch_up_total - cell.catch_up_done),
         ("newest_window_age_seconds", "Since the newest published window closed", age_s),
         ("publish_delay_seconds", "From the newest window's close to its commit", cell.delay_s),
+        ("wait_seconds", "The longest of the last three windows' and of the next", cell.wait_s),
         ("grace_seconds", "How long publishing waits for expected reports", cell.grace_s),
         ("pending_reports", "Reports that are stored but in no block yet", cell.pending_reports),
         ("archive_lag_seconds", "Since the first window that the archive lacks; 0 with none", lag_s),

@@ -19,7 +19,7 @@ from vicinal.archive.archive import retractions_of
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.groups import is_group
 from vicinal.core.report import CONTENT_TYPE, content_type
-from vicinal.core.timing import time_text
+from vicinal.core.timing import DEADLINE_S, time_text
 from vicinal.schema.health import SilentGateway, Status
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Role
@@ -93,6 +93,8 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
             own = await node.replica_status()
             if behind := _settled(node, _behind(node, own, rollout)):
                 raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(behind)}")
+            if overdue := _overdue(node, own):
+                raise Unavailable(f"node {node.name} has only an old window of cell {', '.join(overdue)}")
             await _confirm_reads(node, own)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
@@ -120,6 +122,18 @@ def _behind(node: ReadNode, own: NodeStatus, rollout: bool) -> list[str]:
 
     held = (cell.id for cell in node.site.cells_of(node.name))
     return [cell for cell in held if cell in blank or (cell not in done and (rollout or can_finish(cell)))]
+
+
+def _overdue(node: ReadNode, own: NodeStatus) -> list[str]:
+    """The cells whose next window has missed its deadline, though they have a majority."""
+    close_s = node.site.settings.timing.close_s
+    return [
+        each.cell
+        for each in own.cells
+        if each.wait_s > DEADLINE_S
+        and own.now_s > close_s((each.newest_window or 0) + 1) + DEADLINE_S
+        and each.majority
+    ]
 
 
 def _settled(node: ReadNode, cells: list[str]) -> list[str]:

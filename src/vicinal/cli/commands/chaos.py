@@ -35,6 +35,9 @@ def command(
     mixed: Annotated[
         bool, typer.Option("--mixed", help="Add partners' sensors, such as hourly means, and a heat plan.")
     ] = False,
+    grey: Annotated[
+        bool, typer.Option("--grey", help="Half fail disks, links and cores, which `status` must name.")
+    ] = False,
     recuts: Annotated[
         bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")
     ] = False,
@@ -64,6 +67,7 @@ def command(
     from vicinal.live.signals import interrupt_on_termination
     from vicinal.testing.chaos.cluster import NODE_COMMAND
     from vicinal.testing.chaos.hubs import run as hubs
+    from vicinal.testing.chaos.packets import enter_own_network
     from vicinal.testing.chaos.run import Trial, run
 
     interrupt_on_termination()
@@ -86,11 +90,14 @@ def command(
         spares,
         archive,
         mixed,
+        grey,
     )
     if trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells) if devices else broker:
         raise InputError(
             "--devices goes only with --minutes, --seed, --fault, --window, --cells and --broker"
         )
+    if trial.is_shaped:
+        enter_own_network()
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         folder, say = (keep or Path(scratch)).absolute(), partial(print, file=sys.stderr)
         if devices:

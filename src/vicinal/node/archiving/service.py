@@ -157,6 +157,9 @@ class Archiving:
         found = {each.awaits_change() for each in self._take_ups.values()}
         return True in found or (None if None in found else False)
 
+    def awaits_store(self) -> bool:
+        return any(each.awaits_store() for each in self._take_ups.values())
+
     def problems(self) -> list[str]:
         found = [f"cell {cell}: {each.damage()}" for cell, each in self._archivers.items() if each.damaged]
         found += [f"cell {cell}: {text}" for cell, each in self._take_ups.items() for text in each.problems()]

@@ -7,7 +7,6 @@ quorum's endorsements, the step is proposed like any other configuration.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 
 import msgspec
@@ -34,17 +33,8 @@ NOTICE_WINDOWS = 2
 
 
 class Controller:
-    def __init__(
-        self,
-        node: NodeContext,
-        chain: ChainKeeper,
-        detector: FailureDetector,
-        caught_up: Callable[[], Collection[str]],
-        lost_before: Callable[[], Mapping[str, int]],
-    ) -> None:
-        """`caught_up` gives the cells whose whole history this node has, and `lost_before` its claims."""
-        self._node, self._site, self._chain = node, node.site, chain
-        self._detector, self._caught_up, self._lost_before = detector, caught_up, lost_before
+    def __init__(self, node: NodeContext, chain: ChainKeeper, detector: FailureDetector) -> None:
+        self._node, self._site, self._chain, self._detector = node, node.site, chain, detector
         self._confirmed = 0
         """The newest configuration that it has found on every quorum of registrars."""
 
@@ -73,12 +63,17 @@ class Controller:
         silence = self._detector.look(old)
         if site.level < 2 or name not in old.registrars or self._node.clock.now_s(monotonic_s()) is None:
             return None
-        running = self._detector.running(site.newest.number) | {name: self._caught_up()}
-        confirmed = self._confirmed == site.newest.number
-        new = next_step(old, Observation(running, *silence, confirmed, self._just_moved(now_s), site.level))
-        if floors := floors_due(
-            site, self._detector.claims(site.newest.number) | {name: self._lost_before()}
-        ):
+        news = self._detector.news(site.newest.number)
+        seen = Observation(
+            {node: frozenset(each.caught_up) for node, each in news.items()},
+            *silence,
+            confirmed=self._confirmed == site.newest.number,
+            just_moved=self._just_moved(now_s),
+            level=site.level,
+            strained=[node for node, each in news.items() if each.is_strained],
+        )
+        new = next_step(old, seen)
+        if floors := floors_due(site, {node: each.lost_before for node, each in news.items()}):
             new = old.with_pool(rebuilds=old.pool.rebuilds + floors)
         if new == old or not self._chain.may_take_steps():
             return None

@@ -1,13 +1,16 @@
 """Tells from the gossip which nodes run, which are silent, and which are dead.
 
+A node that cannot write counts as silent, although it answers.
+
 Silence does not count towards death while it looks like a fault of the network or of a whole zone. Replacing
 those nodes would copy much history for nothing, and use up the spares.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from vicinal.aio import monotonic_s
+from vicinal.node.messages.cluster import News
 from vicinal.site.membership import Membership
 
 SILENT_S = 5.0
@@ -28,14 +31,15 @@ class Silence(NamedTuple):
 
 class _Heard(NamedTuple):
     asked_s: float
-    configuration: int
-    caught_up: frozenset[str]
-    lost_before: Mapping[str, int]
+    news: News
 
 
 class FailureDetector:
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, own: Callable[[], News] = lambda: News(0.0, None, None)) -> None:
+        """`own` gives what this node would tell its peers."""
+        self._name, self._own = name, own
+        self.unable: set[str] = set()
+        """The nodes that could not write when they last answered."""
         self._heard: dict[str, _Heard] = {}
         self._known_s: dict[str, float] = {}
         """Since when it has listened for each node."""
@@ -46,33 +50,32 @@ class FailureDetector:
         """Someone has asked whether a node is safe to stop."""
         self._stop_wanted_s = monotonic_s()
 
-    def hear(
-        self,
-        peer: str,
-        asked_s: float,
-        configuration: int,
-        caught_up: Collection[str],
-        lost_before: Mapping[str, int],
-    ) -> None:
-        self._heard[peer] = _Heard(asked_s, configuration, frozenset(caught_up), lost_before)
+    def hear(self, peer: str, asked_s: float, news: News) -> None:
+        if news.can_write:
+            self._heard[peer] = _Heard(asked_s, news)
+        (self.unable.discard if news.can_write else self.unable.add)(peer)
 
-    def claims(self, configuration: int) -> dict[str, Mapping[str, int]]:
-        """`News.lost_before`, of the peers that are `running`."""
-        return {peer: self._heard[peer].lost_before for peer in self.running(configuration)}
-
-    def running(self, configuration: int = 0) -> dict[str, Collection[str]]:
-        """The peers that answer and have this configuration, with the cells that each has caught up with."""
+    def news(self, configuration: int = 0) -> dict[str, News]:
+        """Of the nodes that answer, can write and have this configuration. This one is among them."""
+        self.hear(self._name, monotonic_s(), self._own())
         since_s = monotonic_s() - SILENT_S
         return {
-            peer: heard.caught_up
-            for peer, heard in self._heard.items()
-            if heard.asked_s >= since_s and heard.configuration >= configuration
+            node: heard.news
+            for node, heard in self._heard.items()
+            if heard.asked_s >= since_s
+            and heard.news.configuration >= configuration
+            and node not in self.unable
         }
+
+    def running(self, configuration: int = 0) -> dict[str, Collection[str]]:
+        """The same nodes, with the cells that each has caught up with."""
+        return {node: frozenset(news.caught_up) for node, news in self.news(configuration).items()}
 
     def look(self, membership: Membership) -> Silence:
         """Call it every second or so."""
+        self.hear(self._name, monotonic_s(), self._own())
         now_s, delay_s = monotonic_s(), max(membership.pool.replace_after_s, DEAD_S_MIN)
-        self._known_s = {peer: self._known_s.get(peer, now_s) for peer in membership.needed() - {self._name}}
+        self._known_s = {peer: self._known_s.get(peer, now_s) for peer in membership.needed()}
         heard_s = {
             peer: max(known_s, self._heard[peer].asked_s if peer in self._heard else known_s)
             for peer, known_s in self._known_s.items()

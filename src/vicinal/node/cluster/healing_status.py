@@ -66,7 +66,8 @@ def healing_warnings(membership: Membership, detector: FailureDetector) -> list[
     given_up = [
         f"{name} has been given up for dead, and "
         f"{'no spare has taken its cells' if name in membership.holders() else 'holds no cell now'}; "
-        f"start it again, or run `vicinal apply --retire-node {name}`"
+        f"{'mend its disk' if name in detector.unable else 'start it again'}, "
+        f"or run `vicinal apply --retire-node {name}`"
         for name in membership.pool.out
         if name in membership.nodes
     ]

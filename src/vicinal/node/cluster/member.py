@@ -5,6 +5,8 @@ import math
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from vicinal.aio import monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import FOREVER
@@ -27,12 +29,15 @@ from vicinal.node.retention import Retention
 from vicinal.replication.interfaces import Act
 from vicinal.replication.messages import Done
 from vicinal.replication.permissions import SERVE, NodePermissions
+from vicinal.replication.reconfiguration.messages import Disk
+from vicinal.schema.vitals import DiskVitals
 from vicinal.site.auth.tokens import Access
 from vicinal.site.membership import under_replicated
 from vicinal.site.plan import Configuration
 from vicinal.storage.maintenance.restoration import restored_s
 
 UPKEEP_S = 5.0
+DISK_LEVEL = 4
 
 
 class Listeners(NamedTuple):
@@ -46,6 +51,10 @@ class Listeners(NamedTuple):
     """Returns once every process of the node goes by its credentials."""
     awaits_change: Callable[[], bool | None] = lambda: False
     """For `News.awaits_change`."""
+    awaits_store: Callable[[], bool] = lambda: False
+    on_answer: Callable[[str, float], None] = lambda *_: None
+    """Called with a peer that has given its news, and when it was asked."""
+    disk: Callable[[], DiskVitals] = DiskVitals
 
 
 class Member:
@@ -70,8 +79,8 @@ class Member:
         self.gossip = Gossip(node, self.credentials, self._hear_news)
         self.resends = Resends(node.data_dir, self._outages)
         self.retention = Retention(site, node.data_dir, node.clock, self._may_delete)
-        self.detector = FailureDetector(name)
-        self._controller = Controller(node, self.chain, self.detector, self.caught_up, self.lost_before)
+        self.detector = FailureDetector(name, self._standing)
+        self._controller = Controller(node, self.chain, self.detector)
         self._founding = FoundingVote(node, start_read)
         self._files = FileWatch(site, name)
         self._followed = {name}
@@ -137,10 +146,8 @@ class Member:
     def under_replicated(self) -> list[str]:
         """The site's cells with under three replicas that this node hears, and that have caught up."""
         membership = self.node.site.membership
-        running = self.detector.running() | {self.node.name: self.caught_up()}
-        return under_replicated(
-            {cell: membership.full_replicas(cell) for cell in membership.replicas}, running
-        )
+        replicas = {cell: membership.full_replicas(cell) for cell in membership.replicas}
+        return under_replicated(replicas, self.detector.running())
 
     def problems(self) -> list[str]:
         stalled = healing_problems(self.node.name, self.node.site.membership, self.detector, self._cells)
@@ -160,15 +167,33 @@ class Member:
             *healing_warnings(self.node.site.membership, self.detector),
         ]
 
+    def _standing(self) -> News:
+        """The part of its news by which the registrars choose the next step.
+
+        Below `DISK_LEVEL` some of them would not heed its disk, and could not agree with the others.
+        """
+        site = self.node.site
+        disk = self._listeners.disk() if site.level >= DISK_LEVEL else DiskVitals()
+        return News(
+            wall_s=0.0,
+            now_s=None,
+            grants=None,
+            caught_up=self.caught_up(),
+            configuration=site.newest.number,
+            lost_before=self.lost_before(),
+            can_write=disk.can_write(),
+            is_strained=disk.is_strained(),
+        )
+
     def _news(self, revision: int, for_operator: bool) -> News:
         site, clock, access, at_s = self.node.site, self.node.clock, self.credentials.access, monotonic_s()
         access.reload()
-        return News(
+        return replace(
+            self._standing(),
             wall_s=clock.wall_s(),
             now_s=clock.now_s(at_s),
             grants=access.data if access.revision != revision else None,
             founding=self._founding.unrecorded(),
-            caught_up=self.caught_up(),
             witnessed_s=clock.witnessed_s(at_s),
             deleted_before=self.retention.deleted_before,
             expired_before=self.retention.expired_before,
@@ -180,13 +205,12 @@ class Member:
             disk=self._start_read.disk,
             lacking=self._start_read.lacking(),
             awaits_change=for_operator and self._listeners.awaits_change(),
+            awaits_store=for_operator and self._listeners.awaits_store(),
             running_s=self.node.running_s(),
             outdated=self._start_read.is_outdated(),
-            configuration=site.newest.number,
             doubted=self._start_read.doubts(),
             may_vote=not self.chain.protocol.unheard(),
             archive=site.settings.archive if for_operator and not site.first_to_sign_archive else None,
-            lost_before=self.lost_before(),
         )
 
     def caught_up(self) -> tuple[str, ...]:
@@ -197,19 +221,24 @@ class Member:
         """Its replicas' claims. They wait while a change may be lost, whose number their floor would take."""
         claims = {name: end for name, cell in self._cells.items() if (end := cell.lost_before())}
         lacks = self._start_read.lacking() and not self._start_read.doubts()
-        if claims and (lacks or self._listeners.awaits_change() is not False):
+        if claims and (
+            lacks or self._listeners.awaits_change() is not False or self._listeners.awaits_store()
+        ):
             return dict.fromkeys(claims, FOREVER)
         return claims
 
     def restored_s(self) -> float | None:
         """See `NodeServices.restored_s`."""
-        if self._start_read.refusal(self.node.present_window(), self.node.running_s()):
-            return None
-        return restored_s(self.node.data_dir)
+        node, start_read = self.node, self._start_read
+        waits = start_read.disk is not Disk.SOUND and start_read.refusal(
+            node.present_window(), node.running_s()
+        )
+        return None if waits else restored_s(node.data_dir)
 
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
-        self.detector.hear(peer, asked_s, news.configuration, news.caught_up, news.lost_before)
+        self.detector.hear(peer, asked_s, news)
+        self._listeners.on_answer(peer, asked_s)
         shared = any({peer, self.node.name} <= set(cell.replicas) for cell in self.node.site.newest.cells)
         self.resends.hear(peer, news.outages, shared)
         self._founding.hear(peer, news.founding, news.disk)

@@ -39,7 +39,7 @@ class Forwarder:
         self._cells = cells
         self._mesh = mesh
         self._background = background
-        self._forwards: dict[str, Batcher[Pack]] = {}
+        self._forwards: dict[tuple[str, bool], Batcher[Pack]] = {}
         self._halos: dict[str, Batcher[Pack]] = {}
         self._heartbeats: dict[str, Batcher[tuple[str, float]]] = {}
         self._tables: dict[tuple[int, int, bool], tuple[list[Cell], HaloTable]] = {}
@@ -119,24 +119,26 @@ class Forwarder:
     def _has_sensors(self, gateway: str, cell: str, window: int) -> bool:
         return any(each.id == cell and gateway in each.gateways for each in self._site.due(window).cells)
 
-    def backlog_pause_s(self, cell: str) -> float:
-        return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
+    def backlog_pause_s(self, cell: str, size: int) -> float:
+        """How long a late report of so many bytes must wait. If not at all, its share of a link is booked."""
+        pause_s = self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
+        return pause_s or self._mesh.book_backlog(self._site.cell(cell).replicas, size)
 
-    def store(self, cell: str, packs: list[Pack]) -> asyncio.Future[None]:
+    def store(self, cell: str, packs: list[Pack], late: bool = False) -> asyncio.Future[None]:
         """The future, which others share, ends once a majority of the cell's replicas have the reports.
 
         A slow replica leaves that to its peers.
         """
         try:
             if cell in self._cells and not (replica := self._cells[cell].awake()).pace.slow:
-                return replica.take(packs)
+                return replica.take(packs, late)
         except Unavailable as error:
             failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
             failed.set_exception(error)
             return failed
-        if cell not in self._forwards:
-            self._forwards[cell] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
-        return self._forwards[cell].add(packs)
+        if (key := (cell, late)) not in self._forwards:
+            self._forwards[key] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
+        return self._forwards[key].add(packs)
 
     def send_halo(self, packs: list[Pack], first_live: int) -> None:
         """Best effort: a cell that misses its halo only estimates with less."""

@@ -91,10 +91,10 @@ class Ingest:
         self._queued_bytes = 0
         self._lingering: asyncio.TimerHandle | None = None
         self._statuses = GatewayStatuses(routes)
-        self._admission = Admission(site, member)
+        self.admission = Admission(site, member)
         self._plain = PlainPath(
             member,
-            self._admission,
+            self.admission,
             routes,
             forwarder,
             receipts,
@@ -234,7 +234,7 @@ class Ingest:
     def _offers(self, submissions: list[Submission], now_s: float) -> list[_Offer]:
         """The reports that can be read and routed, and that there is room for."""
         offers, route_of, near_limit = [], self._routes.of, self._quota.near_limit
-        live, first = self._admission.first_live(now_s), self._admission.first_accepted(now_s)
+        live, first = self.admission.first_live(now_s), self.admission.first_accepted(now_s)
         for submission in submissions:
             batch = submission.batch
             if submission.forked:
@@ -251,7 +251,7 @@ class Ingest:
                         self._quota.check(report.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
                     self._check_current(submission, report)
-                    if first <= report.window < live and self._postpones(submission, route):
+                    if first <= report.window < live and self._postpones(submission, route, len(body)):
                         break
                     stored = StoredReport.of(report.window, body)
                     offers.append(_Offer(submission, place, report, route, stored))
@@ -266,9 +266,9 @@ class Ingest:
         if submission.current and self._routes.is_stale(submission.batch, report.window):
             raise Unavailable("the gateway has yet to take up the settings of the report's window")
 
-    def _postpones(self, submission: Submission, route: Route) -> bool:
+    def _postpones(self, submission: Submission, route: Route, size: int) -> bool:
         """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""
-        if retry_s := max(map(self._forwarder.backlog_pause_s, route.owners)):
+        if retry_s := max(self._forwarder.backlog_pause_s(cell, size) for cell in route.owners):
             submission.detail = submission.detail or "live windows go first; send the backlog again later"
             submission.retry_s = retry_s
         return bool(retry_s)
@@ -279,7 +279,7 @@ class Ingest:
         errors: dict[int, InputError | Unavailable] = {}
         for window in {report.window for at, report in enumerate(reports) if at not in faults}:
             try:
-                self._admission.admit(window, now_s)
+                self.admission.admit(window, now_s)
             except (InputError, Unavailable) as refusal:
                 errors[window] = refusal
         if not (faults or errors):
@@ -293,14 +293,14 @@ class Ingest:
         return admitted
 
     def _store(self, offers: list[_Offer], now_s: float) -> None:
-        by_cell: defaultdict[str, list[_Offer]] = defaultdict(list)
-        first_live, stored = self._admission.first_live(now_s), Outcome.STORED
+        by_cell: defaultdict[tuple[str, bool], list[_Offer]] = defaultdict(list)
+        first_live, stored = self.admission.first_live(now_s), Outcome.STORED
         for offer in offers:
             for cell in offer.route.owners:
-                by_cell[cell].append(offer)
+                by_cell[cell, offer.report.window < first_live].append(offer)
         self._forwarder.send_halo(_packs_of(offers), first_live)
-        writes = [self._forwarder.store(cell, _packs_of(its)) for cell, its in by_cell.items()]
-        for (cell, its), write in zip(by_cell.items(), writes, strict=True):
+        writes = [self._forwarder.store(cell, _packs_of(its), late) for (cell, late), its in by_cell.items()]
+        for ((cell, _), its), write in zip(by_cell.items(), writes, strict=True):
             begun = not (write.done() and write.exception())
             for offer in its:
                 submission = offer.submission
@@ -337,7 +337,7 @@ class Ingest:
     def _written(self, write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
         finished, charge = [], self._quota.charge
-        first_live = self._admission.first_live(self._clock.now_s(monotonic_s()) or 0.0)
+        first_live = self.admission.first_live(self._clock.now_s(monotonic_s()) or 0.0)
         for offer in self._writes.pop(write):
             submission, report = offer.submission, offer.stored
             if failure:

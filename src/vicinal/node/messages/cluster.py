@@ -66,6 +66,12 @@ class News(Message, frozen=True, tag="News"):
     """`TakeUp.awaits_change`, of any of its cells. Only the operator is told."""
     lost_before: dict[str, int] = msgspec.field(default_factory=dict)
     """By cell, each `FloorClaim.own` that is not zero."""
+    awaits_store: bool = False
+    """`TakeUp.awaits_store`, of any of its cells. Only the operator is told."""
+    can_write: bool = True
+    """False if its data folder is full, fails or hangs."""
+    is_strained: bool = False
+    """Whether that is nearly full or slow, which makes it a poor heir."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

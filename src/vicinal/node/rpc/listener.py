@@ -36,8 +36,8 @@ log = logging.getLogger(__name__)
 HANDSHAKE_S = 15.0
 HANDSHAKES_MAX = 256
 """With clients that claim to be peers. Past this, the oldest is given up."""
-CONNECTIONS_MAX = 4
-"""From one node: its replicas' and its read process's, and one of each that it may have given up."""
+CONNECTIONS_MAX = 8
+"""From one node: two of its replicas and two of its read process, and as many that it may have given up."""
 STRANGER_BYTES_MAX = 128 << 20
 """Room for the credentials of 250,000 gateways, each rotated twice."""
 _Order = Load | SiteRequest | Release | AskTime | RestartRequest
@@ -103,6 +103,9 @@ class Link:
         except OSError as error:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None
 
+    def made_by(self, peer: str) -> list[RpcConnection]:
+        return self._peers.get(peer, [])
+
     def _meet(self, context: ssl.SSLContext, client: socket.socket) -> None:
         async def shake_hands() -> None:
             with suppress(OSError):
@@ -144,10 +147,8 @@ class Link:
         def at_once(routed: ToCell) -> object:
             return self._at_once(routed) if self._access.peer(certificate) else None
 
-        self._peers[peer] = [
-            *others,
-            RpcConnection(peer, REQUESTS, partial(self._from_peer, peer, certificate), at_once=at_once),
-        ]
+        answer = partial(self._from_peer, peer, certificate)
+        self._peers[peer] = [*others, RpcConnection(peer, REQUESTS, answer, at_once=at_once, may_pace=True)]
         return self._peers[peer][-1]
 
     async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:

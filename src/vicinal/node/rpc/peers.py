@@ -1,10 +1,15 @@
-"""This node's connections to the others, over mutual TLS."""
+"""This node's connections to the others, over mutual TLS.
+
+It has two to each. The *bulk* one carries backlog, history and models, and is paced. So none of those can
+hold up a heartbeat, a live window or a read's check.
+"""
 
 import asyncio
 import math
 import socket
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterable
+from contextlib import nullcontext
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -15,8 +20,23 @@ from vicinal.node.messages.cluster import SiteReply, SiteRequest
 from vicinal.node.messages.reader import PeerReply, PeerRequest
 from vicinal.node.messages.restarts import RestartReply, RestartRequest
 from vicinal.node.messages.worker import Fit
-from vicinal.replication.messages import Message, Reply, Request, Share
+from vicinal.replication.messages import (
+    Accept,
+    AskStubs,
+    AskValues,
+    AskWindows,
+    Commit,
+    Hello,
+    Message,
+    Prepare,
+    Reply,
+    Request,
+    Share,
+)
+from vicinal.replication.reconfiguration.messages import AskPlan
+from vicinal.replication.store import Value
 from vicinal.rpc.connection import RpcConnection
+from vicinal.rpc.pacer import Pacer
 from vicinal.rpc.sockets import open_socket
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
@@ -30,6 +50,9 @@ UNACKNOWLEDGED_S = 5.0
 """Then the kernel ends the connection, even if every caller has given up before its timeout."""
 QUIET_S = 2.0
 """Every node asks every other for news each second."""
+PACED_LEVEL = 4
+BACKLOG_S = 1.0
+"""Late reports are refused while a bulk connection needs longer than this for what it has been given."""
 SITE = ""
 """In place of a cell, for a `SiteRequest`."""
 
@@ -92,6 +115,29 @@ _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
 )
 
 
+def is_bulk(request: AnyRequest, first_live: int) -> bool:
+    """Whether the request or its reply may be large, and no live window waits for it.
+
+    All the messages of one vote take the same connection, on which they stay in order.
+    """
+    match request:
+        case Prepare(window, serial) | Commit(window, serial) | Accept(value=Value(window, serial)):
+            return window < first_live or serial > 1
+        case (Share() as share) | Forward(share):
+            return share.newest_window() < first_live
+        case AskValues(windows):
+            return len(windows) > 1 or min(windows, default=0) < first_live
+    return isinstance(request, AskWindows | AskStubs | AskModel | Fit | AskInheritance | AskPlan)
+
+
+_LARGE = Share, Accept, Forward, Halo
+
+
+class _Lane(NamedTuple):
+    peer: str
+    bulk: bool = False
+
+
 class Mesh:
     """Dials on first use, and again whenever a connection breaks or goes quiet."""
 
@@ -102,14 +148,19 @@ class Mesh:
         access: Access,
         background: Background,
         edit_in_use: Callable[[], int] = lambda: 0,
+        first_live: Callable[[], int] = lambda: 0,
     ) -> None:
+        """`first_live` gives the oldest window whose reports are no backlog."""
         self._site = site
+        self._first_live = first_live
         self._access = access
         self._background = background
         self._context = tls.peer_context(site, node)
-        self._connections: dict[str, RpcConnection] = {}
-        self._certificates: dict[str, dict[str, Any]] = {}
-        self._dialling: dict[str, asyncio.Task[RpcConnection]] = {}
+        self._connections: dict[_Lane, RpcConnection] = {}
+        self._certificates: dict[_Lane, dict[str, Any]] = {}
+        self._dialling: dict[_Lane, asyncio.Task[RpcConnection]] = {}
+        self._booked_s: dict[str, float] = {}
+        """Until when each peer's link is taken by the late reports that have been let in."""
         self.callers: dict[str, Node] = {}
         """The addresses that peers have given, for those that the site's files lack or that have moved."""
         self._edit_in_use = edit_in_use
@@ -123,44 +174,83 @@ class Mesh:
         request: AnyRequest,
         timeout_s: float,
         cancellable: bool = False,
+        bulk: bool = False,
     ) -> Any:
-        sent_s = monotonic_s()
-        connection = self._connections.get(peer)
-        if (
-            connection
-            and not connection.closed.is_set()
-            and self._access.peer(self._certificates[peer]) is None
-        ):
-            connection.close()
-            connection = None
-        if connection is None or connection.closed.is_set():
-            if peer not in self._dialling:
-                self._dialling[peer] = self._background.attempt(self._dial(peer))
+        """`bulk` is for a request that does not show it by itself."""
+        sent_s, lane = monotonic_s(), _Lane(peer, bulk or is_bulk(request, self._first_live()))
+        if (connection := self._open(lane)) is None:
             try:
                 async with asyncio.timeout(timeout_s):
-                    connection = await outcome(self._dialling[peer])
+                    connection = await outcome(self._begin_dial(lane))
             except TimeoutError:
                 raise Unavailable(f"cannot reach {peer}") from None
         try:
-            return await connection.call(self._addressed(cell, request), timeout_s, cancellable)
+            self._pace(lane, connection)
+            beside = None if lane.bulk or not isinstance(request, _LARGE) else self.pacer(peer)
+            with beside.giving_way() if beside else nullcontext():
+                reply = await connection.call(self._addressed(cell, request), timeout_s, cancellable)
         except Unavailable:
             # After a partition, TCP's backoff would keep the old connection idle for minutes.
             if connection.heard_s < sent_s and monotonic_s() - connection.heard_s > CONNECT_S:
                 connection.close()
             raise
+        if type(request) is Hello and not self._open(_Lane(peer, True)):
+            self._begin_dial(
+                _Lane(peer, True)
+            )  # It is first needed after a break, when handshakes are slowest.
+        return reply
 
     def ask_now(self, peer: str, request: AnyRequest) -> "asyncio.Future[Any] | None":
         """Sends a request at once, if the peer has answered lately. Otherwise it returns None: use `call`."""
-        if self.hears(peer) and self._access.peer(self._certificates[peer]):
-            return self._connections[peer].ask_now(self._addressed(SITE, request))
+        if self.hears(peer) and (connection := self._open(_Lane(peer))):
+            return connection.ask_now(self._addressed(SITE, request))
         return None
+
+    def book_backlog(self, peers: Iterable[str], size: int) -> float:
+        """Makes room for late reports of so many bytes, or else returns how long they should wait.
+
+        One peer's copy is enough, so it goes by the link that would be done first.
+        """
+        now_s, ends_s = monotonic_s(), dict[str, tuple[float, float]]()
+        for peer in filter(self.hears, peers):
+            if (pacer := self.pacer(peer)) is None:
+                return 0.0
+            rate = pacer.expected_bytes_per_s()
+            free_s = max(self._booked_s.get(peer, 0.0), now_s + pacer.queued_bytes / rate)
+            ends_s[peer] = free_s, free_s + size / rate
+        if (wait_s := min((free_s for free_s, _ in ends_s.values()), default=now_s) - now_s) > BACKLOG_S:
+            return min(wait_s, CONNECT_S)
+        self._booked_s |= {peer: min(end_s, now_s + CONNECT_S) for peer, (_, end_s) in ends_s.items()}
+        return 0.0
+
+    def connection(self, peer: str) -> RpcConnection | None:
+        """The last one that was made for all but bulk."""
+        return self._connections.get(_Lane(peer))
+
+    def pacer(self, peer: str) -> Pacer | None:
+        """That of the bulk connection, while it is open and paced."""
+        bulk = self._connections.get(_Lane(peer, True))
+        return bulk.pacer if bulk and not bulk.closed.is_set() else None
+
+    def _pace(self, lane: _Lane, connection: RpcConnection) -> None:
+        if lane.bulk and self._site.level >= PACED_LEVEL:
+            connection.pace()
+
+    def _open(self, lane: _Lane) -> RpcConnection | None:
+        connection = self._connections.get(lane)
+        if connection is None or connection.closed.is_set():
+            return None
+        if self._access.peer(self._certificates[lane]) is None:
+            connection.close()
+            return None
+        return connection
 
     def _addressed(self, cell: str, request: AnyRequest) -> ToCell:
         return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self._edit_in_use())
 
     def hears(self, peer: str) -> bool:
         """Whether the peer has answered lately."""
-        connection = self._connections.get(peer)
+        connection = self._connections.get(_Lane(peer))
         return (
             connection is not None
             and not connection.closed.is_set()
@@ -168,8 +258,9 @@ class Mesh:
         )
 
     def hang_up(self, peer: str) -> None:
-        if peer in self._connections:
-            self._connections[peer].close()
+        for lane in _Lane(peer), _Lane(peer, True):
+            if lane in self._connections:
+                self._connections[lane].close()
 
     def close(self) -> None:
         for connection in self._connections.values():
@@ -222,8 +313,13 @@ class Mesh:
         signed = next((node for node in site.newest.nodes if node.name == peer), None)
         return given if given and signed and given != signed else site.node(peer)
 
-    async def _dial(self, peer: str) -> RpcConnection:
-        node = self._address_of(peer)
+    def _begin_dial(self, lane: _Lane) -> asyncio.Task[RpcConnection]:
+        if lane not in self._dialling:
+            self._dialling[lane] = self._background.attempt(self._dial(lane))
+        return self._dialling[lane]
+
+    async def _dial(self, lane: _Lane) -> RpcConnection:
+        node = self._address_of(peer := lane.peer)
         stranger = False
         try:
             async with asyncio.timeout(CONNECT_S):
@@ -237,7 +333,11 @@ class Mesh:
             await asyncio.sleep(REDIAL_S)
             raise Unavailable(f"cannot reach {peer}: {str(error) or 'timed out'}") from None
         finally:
-            del self._dialling[peer]
+            del self._dialling[lane]
             self.strangers = self.strangers | {peer} if stranger else self.strangers - {peer}
-        self._connections[peer], self._certificates[peer] = connection, certificate
+        bulk = self._connections.get(_Lane(peer, True))
+        if bulk and monotonic_s() - bulk.heard_s > CONNECT_S:
+            bulk.close()  # What ended the other connection may have ended this idle one, unseen.
+        self._connections[lane], self._certificates[lane] = connection, certificate
+        self._pace(lane, connection)
         return connection

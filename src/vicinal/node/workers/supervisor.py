@@ -76,7 +76,7 @@ class WorkerBuilder:
         self.history_windows = SPAN
         self.health: dict[str, Any] = {}
         self.warnings: list[str] = []
-        self._problem = ""
+        self.problem = ""
 
     @property
     def running(self) -> bool:
@@ -131,10 +131,9 @@ class WorkerBuilder:
             self._overloaded_s = began_s
         return built.summary, built.detail
 
-    def problem(self) -> str:
-        if monotonic_s() - self._overloaded_s < OVERLOAD_MEMORY_S:
-            return "this node is overloaded, and has published silent sensors as unknown; give it more cores"
-        return self._problem
+    def is_overloaded(self) -> bool:
+        """Whether it has lately had no time for a window's estimates."""
+        return monotonic_s() - self._overloaded_s < OVERLOAD_MEMORY_S
 
     def committed(self, value: Value) -> None:
         self._on_commit(value)
@@ -212,12 +211,19 @@ class WorkerBuilder:
         return self._worker.queue.turn(Urgency.UPKEEP if can_wait else Urgency.MISSED, kind, later_s)
 
     async def _peer_snapshot(self) -> bytes | None:
-        """A peer that kept running knows more than our checkpoint does."""
-        cell, heard = self._replica.config.cell, self._replica.peers.heard()
-        calls = [partial(self._mesh.call, peer, cell, AskModel(), MODEL_S) for peer in heard]
-        with suppress(Unavailable):
-            async with Background() as background:
-                return bytes((await first_good(background, calls, stagger_s=MODEL_HEDGE_S)).snapshot)
+        """A peer that kept running knows more than our checkpoint does.
+
+        On a narrow link it waits for that only while a peer can publish.
+        """
+        cell, peers = self._replica.config.cell, self._replica.peers
+        calls = [partial(self._mesh.call, peer, cell, AskModel(), MODEL_S) for peer in peers.heard()]
+        async with Background() as background:
+            fetching = background.attempt(first_good(background, calls, stagger_s=MODEL_HEDGE_S))
+            await asyncio.wait([fetching], timeout=MODEL_S + MODEL_HEDGE_S * (len(calls) - 1))
+            while not fetching.done() and peers.able_count():
+                await asyncio.wait([fetching], timeout=MODEL_HEDGE_S)
+            with suppress(Unavailable):
+                return bytes(fetching.result().snapshot) if fetching.done() else None
         return None
 
     async def _restore(self) -> None:
@@ -266,7 +272,7 @@ class WorkerBuilder:
         began_s = monotonic_s()
         review_s = REVIEW_S if self._warm.is_set() else 0.0  # No cell's first window waits for corrections.
         answer = await self._call(jobs.Absorb(window, self._halo_of(window), review_s))
-        self.health, self.warnings, self._problem = answer.health, answer.warnings, answer.problem
+        self.health, self.warnings, self.problem = answer.health, answer.warnings, answer.problem
         self._unestimated = {
             w: at_s for w, at_s in self._unestimated.items() if self._newest - SPAN < w != window
         }

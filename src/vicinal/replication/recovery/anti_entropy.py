@@ -48,6 +48,7 @@ PAGE_SPANS = 32
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
 SWEEP_S = 10.0
+ARRIVING_S = 2.0
 RETRY_S = 0.25
 Pages = AsyncIterator[list[Value]]
 
@@ -265,6 +266,8 @@ class AntiEntropy:
     async def _newer(self, peer: str, first: int, end: int, urgent: bool) -> Pages:
         state = self._state
         theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
+        if end > self._recent():
+            await self._await_arrivals()
         ours = await state.read(state.store.serials(first, end))
         wanted = sorted(
             (window for window in theirs if theirs[window] > ours.get(window, state.void_serials(window))),
@@ -273,6 +276,12 @@ class AntiEntropy:
         while wanted:
             yield (page := await self._fetch(peer, wanted, urgent))
             del wanted[: len(page)]
+
+    async def _await_arrivals(self) -> None:
+        """On a narrow link, the newest block that it lacks is most likely the one that is on its way."""
+        until_s = monotonic_s() + ARRIVING_S
+        while monotonic_s() < until_s and any(map(self._peers.traffic.is_arriving, self._config.peers)):
+            await asyncio.sleep(RETRY_S)
 
     async def _fetch(self, peer: str, wanted: list[int], urgent: bool) -> list[Value]:
         """The values of the first few of these windows."""

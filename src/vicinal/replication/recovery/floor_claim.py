@@ -44,7 +44,8 @@ class FloorClaim:
 
     def begin(self) -> None:
         """Call it once the disk is loaded. A lone replica has no peer to catch up from, but waits too."""
-        if not self._config.peers and self._losses.started_blank and self._services.raises_floors():
+        is_alone = not self._config.peers and self._losses.started_blank and self._services.raises_floors()
+        if is_alone and self._has_lost() is not False:
             self._voting.first = FOREVER
 
     def own(self) -> int:
@@ -62,7 +63,7 @@ class FloorClaim:
         self._voting.has_copied = True
         while own := self.own():
             with suppress(Unavailable, TimeoutError):
-                if own < FOREVER and await self._is_met(own):
+                if await self._is_met(own):
                     return
             await asyncio.sleep(POLL_S)
 

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterator
-from contextlib import aclosing, suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import AsyncExitStack, aclosing, suppress
 from itertools import chain, islice
 
 from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
@@ -31,6 +31,8 @@ PRESSED_S_A_CELL, PRESSED_PAUSE_S_MAX = 2.0, 10.0
 """Under overload, late reports gather for this much longer, and shifts are this far apart."""
 FRESH_S = 60
 """Readings that are only this late still count in the alerts' verdicts, so they go before any backlog."""
+STREAMING_S, LULL_S = 120.0, 6.0
+"""While a backlog fills a link with no such lull, older windows gather so long. Each revision crosses it."""
 RECENT_WINDOWS = 6
 """Missed windows among so many are filled in without that pause, and before any other late work."""
 WAITING_REPORTS_MAX = 600_000
@@ -46,6 +48,14 @@ REST_S = 0.1
 BUSY_S = FAILOVER_DELAY_S + 2 * SHIFT_S
 LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
+IN_TURN_WINDOWS = 30
+"""Missed windows among so many are filled in one by one, each built on what the one before has taught."""
+GAP_LANES_MAX = 32
+"""Of older ones, so many may be in progress. One is built at a time, as a live window may wait for that."""
+SHIFT_ROUND_TRIPS, SHIFT_S_MAX = 10, 2.0
+"""Between distant nodes a shift is longer, since it ends with two round trips in which nothing is built."""
+OVERRUN_S = 1.0
+"""If a shift's votes take this much longer than the shift, the link is full, and the next has fewer lanes."""
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 CONSIDERED_MAX = 1000
@@ -86,6 +96,7 @@ class Backfill:
         self._unclaimed: dict[int, int] = {}
         """The windows that a busy peer ahead lacked reports of when last asked, and how many we had."""
         self._progress_s = float("-inf")
+        self._gap_lanes = 1
 
     @property
     def busy(self) -> bool:
@@ -158,18 +169,33 @@ class Backfill:
             windows = recent
         if not (windows := await self._left_to_us(windows)):
             return False
-        end_s = monotonic_s() + SHIFT_S
-        missed = [window for window in windows if window in self._gaps]
-        late = iter([window for window in windows if window not in self._gaps])
-        lanes = [iter(missed), *[late] * LANES]
         self._working = True
         try:
-            async with Background() as background:
-                await asyncio.gather(*[background.attempt(self._work(lane, end_s)) for lane in lanes])
+            await self._work_on(windows, end - IN_TURN_WINDOWS)
         finally:
             self._working = False
         self._shifted_s = self._shifted_s if paused else monotonic_s()
         return True
+
+    async def _work_on(self, windows: list[int], first_in_turn: int) -> None:
+        """Missed windows have lanes of their own, so that no backlog can hold them up."""
+        trip_s = min(map(self._peers.round_trip_s, self._peers.heard()), default=0.0)
+        end_s = monotonic_s() + min(max(SHIFT_S, SHIFT_ROUND_TRIPS * trip_s), SHIFT_S_MAX)
+        late = iter([window for window in windows if window not in self._gaps])
+        missed = [window for window in windows if window in self._gaps]
+        edges = self._edges()
+        in_turn = [window for window in missed if window >= first_in_turn or window in edges]
+        older = [] if in_turn else missed
+        old, builds = iter(older), asyncio.Lock()
+        async with Background() as background:
+            lanes = [self._work(iter(in_turn), end_s), *(self._work(late, end_s) for _ in range(LANES))]
+            lanes += (self._fill(old, builds, end_s) for _ in range(min(self._gap_lanes, len(older))))
+            await asyncio.gather(*map(background.attempt, lanes))
+        if older and not self._scheduler.live:
+            overran = monotonic_s() > end_s + OVERRUN_S
+            self._gap_lanes = (
+                max(self._gap_lanes // 2, 1) if overran else min(2 * self._gap_lanes, GAP_LANES_MAX)
+            )
 
     def _held_before(self, end: int) -> int:
         """History from before the site began waits for a window of the present, or it would pass for that."""
@@ -177,12 +203,21 @@ class Backfill:
         return began if self._state.newest_window < began else 0
 
     async def _work(self, windows: Iterator[int], end_s: float) -> None:
-        """Missed windows have a lane of their own, so that no backlog can hold them up."""
         for window in windows:
             await self._scheduler.give_way()
             await self._advance(window)
             if monotonic_s() > end_s:
                 return
+
+    async def _fill(self, windows: Iterator[int], builds: asyncio.Lock, end_s: float) -> None:
+        """A lane that holds the lock on `builds` only until its block is built."""
+        while True:
+            async with AsyncExitStack() as building:
+                await building.enter_async_context(builds)
+                if monotonic_s() > end_s or (window := next(windows, None)) is None:
+                    return
+                await self._scheduler.give_way()
+                await self._advance(window, building.aclose)
 
     def _due(self, open_: Windows, end: int) -> list[int]:
         """The last two, the fresh ones, `_edges`, then those with reports, the longest waiting first."""
@@ -192,6 +227,8 @@ class Backfill:
         def patience_s(window: int) -> float:
             """A backlog trickles in, and the more cells a node has, the dearer each revision of them all."""
             backlog = window < end - 2 and window not in self._gaps
+            if streaming and window < fresh:
+                return STREAMING_S
             gather_s = GATHER_S * (cells if backlog else math.sqrt(cells))
             return gather_s + turn_s + pause_s * (window not in self._gaps)
 
@@ -199,6 +236,8 @@ class Backfill:
         self._failed = {
             window: at_s for window, at_s in self._failed.items() if now_s - at_s < FAILOVER_DELAY_S
         }
+        is_full = any(map(self._peers.traffic.is_full, self._peers.heard()))
+        streaming = is_full and now_s - self._gatherer.backlog_s < LULL_S
         redelivered = self._gatherer.redelivered(self._gaps, end - 1)
         fresh, waiting = end - FRESH_S // self._config.timing.window_s, self._state.waiting
         longest = islice((window for window in waiting if window in open_), CONSIDERED_MAX)
@@ -224,6 +263,8 @@ class Backfill:
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
         """Behind a busy peer, only those that it has twice been found not to be getting to."""
+        if any(map(self._peers.traffic.is_full, self._peers.ahead(self._able(), patient=True))):
+            return []  # Our reports, or its blocks, are still on their way.
         ahead = self._peers.ahead(self._able()) if windows else {}
         if not (busy := [peer for peer, heartbeat in ahead.items() if heartbeat.busy]):
             self._unclaimed = {}
@@ -237,13 +278,18 @@ class Backfill:
         before, self._unclaimed = self._unclaimed, {w: ours[w] for w in windows if theirs[w] < ours[w]}
         return [window for window in self._unclaimed if theirs[window] < before.get(window, -1)]
 
-    async def _advance(self, window: int) -> None:
+    async def _advance(self, window: int, on_built: Callable[[], Awaitable[None]] | None = None) -> None:
+        async def stands() -> bool:
+            if on_built:
+                await on_built()
+            return True
+
         gap = window in self._gaps
         try:
             if not gap and not await self._state.serial(window):
                 self._gaps[window] = float("-inf")
                 return
-            await self._proposer.advance(window)
+            await self._proposer.advance(window, stands=stands)
         except Unavailable as error:
             log.debug("late window %d of cell %s waits: %s", window, self._config.cell, error)
             self._failed[window] = monotonic_s()

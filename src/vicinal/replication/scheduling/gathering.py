@@ -108,6 +108,8 @@ class Gatherer:
         """When each replica of the cell, this one included, was last out of action."""
         self.backlog_taken = 0
         """How many reports of older windows the cell has taken since the last close."""
+        self.backlog_s = float("-inf")
+        """When it last took any."""
         self.arrivals = Arrivals(config.timing)
         self._redelivery = Redelivery()
 
@@ -122,6 +124,7 @@ class Gatherer:
                 self._redelivery.note(pack.window, pack.gateways, live=pack.window >= first)
             if pack.window < first:
                 self.backlog_taken += len(pack)
+                self.backlog_s = monotonic_s()
                 if not any_recent:
                     self.arrivals.note_return(pack.gateways)
                 continue

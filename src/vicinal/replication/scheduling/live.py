@@ -23,6 +23,8 @@ FAILOVER_DELAY_S = 0.9
 """How long each prompt peer ahead of us gets, from when this replica could have built the block."""
 TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
+ARRIVING_S = 6.0
+"""After a close. Until then it awaits a block that is on its way, since a rival would need the same link."""
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
 TURN_S = 2.0
@@ -218,6 +220,8 @@ class LiveScheduler:
         gathered = [peer.attending[window] for peer in ahead.values() if window in peer.attending]
         if not gathered or self._gatherer.age_s(window) >= TAKE_OVER_S:
             return False
+        if self._gatherer.age_s(window) < ARRIVING_S and any(map(self._peers.traffic.is_arriving, ahead)):
+            return True
         ready = any(gathered) or not self._gatherer.arrivals.missing(window)
         idle = (hedging or not self._builder.busy) and not self._gatherer.pressed()
         return not (ready and idle and self._able())

@@ -52,11 +52,11 @@ class Pace:
         self.slow = now_s <= self._slow_until_s
         return ours_s
 
-    def problem(self) -> str:
-        """Only a heartbeat updates `slow`, and a cell that rests has none."""
-        if not self._slow_since_s + LASTING_S <= monotonic_s() <= self._slow_until_s:
-            return ""
-        return f"this node's {self._slow_part} is slow, so its peers publish in its place"
+    def slow_part(self) -> str:
+        """The part that has long been slow, if any. A resting cell has no heartbeat to update `slow`."""
+        return (
+            self._slow_part if self._slow_since_s + LASTING_S <= monotonic_s() <= self._slow_until_s else ""
+        )
 
     def _excess_s(self, ours_s: dict[str, float]) -> dict[str, float]:
         """Part by part, so that long builds on all replicas do not hide a slow disk on one."""

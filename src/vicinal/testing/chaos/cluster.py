@@ -26,6 +26,7 @@ from vicinal.site.site import Site
 from vicinal.testing.chaos import fault_shim, health
 from vicinal.testing.chaos.history import JOINED, load_joined, save_sent
 from vicinal.testing.chaos.network import Network, Way
+from vicinal.testing.chaos.packets import PacketLinks
 from vicinal.testing.readers.http import node_urls, open_session
 
 VICINAL = (sys.executable, "-P", "-m", "vicinal")
@@ -108,10 +109,19 @@ class Cluster(Field):
     """Nodes and gateways under faults. Each has a copy of the site whose addresses are proxies."""
 
     def __init__(
-        self, site_path: Path, command: Sequence[str] = NODE_COMMAND, old_release: Sequence[str] = ()
+        self,
+        site_path: Path,
+        command: Sequence[str] = NODE_COMMAND,
+        old_release: Sequence[str] = (),
+        shaped: bool = False,
+        start_s: float | None = None,
     ) -> None:
-        """`command` is given SITE --node NAME --data DIR. `old_release` is a `vicinal` to begin with."""
-        super().__init__(site_path)
+        """`command` is given SITE --node NAME --data DIR. `old_release` is a `vicinal` to begin with.
+
+        If the links are to be `shaped`, call `packets.enter_own_network` first.
+        """
+        super().__init__(site_path, start_s)
+        self.packets = PacketLinks(self.story.seed) if shaped else None
         files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         with contextlib.suppress(ValueError, OSError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
@@ -132,6 +142,8 @@ class Cluster(Field):
     def close(self) -> None:
         super().close()
         self.network.close()
+        if self.packets:
+            self.packets.close()
 
     def _copy_site(self, party: str) -> Path:
         """What `vicinal apply` rewrites is copied, so that each party has to learn of a change.
@@ -162,6 +174,8 @@ class Cluster(Field):
             )
             for node in self.site.settings.nodes[len(known) :]
         ]
+        if self.packets and party not in SIDES:
+            known = [node if node.name == party else self.packets.route(party, node) for node in known]
         write_settings(folder, msgspec.structs.replace(self.site.settings, nodes=known))
 
     def follow_site(self) -> None:
@@ -221,6 +235,9 @@ class Cluster(Field):
         for process in self.processes(node):
             with contextlib.suppress(psutil.Error):
                 process.rlimit(resource.RLIMIT_FSIZE, (size, process.rlimit(resource.RLIMIT_FSIZE)[1]))
+
+    def mend_disk(self, node: str) -> None:
+        self.limit_files(node, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
 
     def copy_disk(self, node: str) -> Path:
         """Copies the data of a node, which must be dead or paused."""

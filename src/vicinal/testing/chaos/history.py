@@ -63,8 +63,17 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Whether it is a clean stop of a node that was safe to stop."""
     others_serve: bool = False
     """Whether all but its `nodes` must answer every read, once they have had a moment to notice it."""
+    serves_newest: bool = False
+    """Whether nearly all reads of the newest results must be answered meanwhile."""
     misread: str = ""
     """Reads of evicted history that were neither right nor refused."""
+    cause: str = ""
+    """What `vicinal status` must name."""
+    named_after_s: float | None = None
+    misnamed: tuple[str, ...] = ()
+    """Any other causes that it named."""
+    called_down: tuple[str, ...] = ()
+    """The nodes that it called down meanwhile, although all ran."""
 
     def __repr__(self) -> str:
         details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck, self.misread)))

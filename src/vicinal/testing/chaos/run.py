@@ -22,7 +22,7 @@ from vicinal.testing.chaos import city
 from vicinal.testing.chaos.checkers.checker import judge
 from vicinal.testing.chaos.checkers.verdict import Verdict
 from vicinal.testing.chaos.cluster import NODE_COMMAND, Cluster
-from vicinal.testing.chaos.faults import archive, catalog, healing
+from vicinal.testing.chaos.faults import archive, catalog, grey, healing
 from vicinal.testing.chaos.history import FAULTS, Fault, add_fault
 from vicinal.testing.chaos.nemesis import Nemesis
 from vicinal.testing.minio import Minio
@@ -31,7 +31,7 @@ RECOVERY_S = 90.0
 LATE_START_S = 15.0
 CLOSING_WINDOWS = 2
 """No fault begins in the last few."""
-REPLACEMENTS = ("replace", "replaced-returns")
+REPLACEMENTS = ("replace", "replaced-returns", "replace-unwritable")
 SLOW_KINDS = {
     "blackout": 3,
     "kill-in-backlog": 3,
@@ -58,7 +58,9 @@ FIXED_S = {
     "blackout-in-edit": 35,
     **dict.fromkeys(("stall", "boot-two-wrong-clocks", "edit", "edit-one-down"), 20),
     "zone": healing.REPLACE_AFTER_S + healing.OUTLAST_S,
-    **dict.fromkeys(REPLACEMENTS, healing.REPLACE_AFTER_S + 50),
+    **dict.fromkeys((*REPLACEMENTS, "no-disk-writes"), healing.REPLACE_AFTER_S + 50),
+    "heir-fails": 2 * healing.REPLACE_AFTER_S + 50,
+    **dict.fromkeys(grey.KINDS, grey.NEEDED_S),
 }
 """and how many more seconds."""
 ROLLS, RESTART_S = ("roll", "reimage", "upgrade"), 8
@@ -95,6 +97,8 @@ class Trial:
     """Whether the nodes evict their history to an S3 store. A fault of the store implies it."""
     mixed: bool = False
     """Whether the city has evidence, slow sensors, means over periods and humidity terms too."""
+    grey: bool = False
+    """Whether the faults are the grey ones, in place of the usual deck."""
 
     def __post_init__(self) -> None:
         if bool(self.old_release) != ("upgrade" in self.kinds):
@@ -115,13 +119,20 @@ class Trial:
         return self.archive or not set(self.kinds).isdisjoint(catalog.STORE_KINDS)
 
     @property
+    def is_shaped(self) -> bool:
+        """Whether links are shaped packet by packet, for which the run needs a network of its own."""
+        return self.grey or not set(self.kinds).isdisjoint(grey.SHAPED_KINDS)
+
+    @property
     def has_zones(self) -> bool:
         return self.zones or "zone" in self.kinds
 
     @property
     def spare_count(self) -> int:
         needed = len(healing.ZONES) if self.has_zones else 1
-        return self.spares or needed * any(kind in REPLACEMENTS for kind in self.kinds)
+        if "heir-fails" in self.kinds:
+            return max(self.spares, 2 * needed)
+        return self.spares or needed * any(kind in (*REPLACEMENTS, "no-disk-writes") for kind in self.kinds)
 
     def pool(self) -> PoolOptions:
         names = itertools.cycle(healing.ZONES if self.has_zones else ())
@@ -137,7 +148,10 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
     store = Minio(folder / paths.DATA / "store" / "minio") if trial.has_store else None
     if store:
         archive.configure(folder, store)
-    with store or nullcontext(), Cluster(folder, trial.node_command, trial.old_release) as cluster:
+    with (
+        store or nullcontext(),
+        Cluster(folder, trial.node_command, trial.old_release, trial.is_shaped) as cluster,
+    ):
         ended = play(Nemesis(cluster, trial.seed, store), _kinds(trial), catalog.STRIKES, trial.reads, say)
     say("Judging the record.")
     return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
@@ -188,7 +202,14 @@ def play(
 
 def _kinds(trial: Trial) -> Iterator[str]:
     chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
-    deck = [*catalog.DECK, *["zone"] * 3 * trial.has_zones, *REPLACEMENTS * 2 * bool(trial.spares)]
+    deck = [
+        *(grey.KINDS if trial.grey else catalog.DECK),
+        *["zone"] * 3 * trial.has_zones,
+        *REPLACEMENTS * 2 * bool(trial.spares),
+    ]
+    deck += ["no-disk-writes"] * bool(trial.spares) + ["heir-fails"] * (
+        trial.spares > 1 and not trial.has_zones
+    )
     deck += catalog.STORE_KINDS * 2 * trial.has_store
     decks = (trial.kinds or chance.sample(deck, len(deck)) for _ in itertools.count())
     for number, kind in enumerate(itertools.chain.from_iterable(decks)):

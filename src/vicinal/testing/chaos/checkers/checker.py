@@ -26,6 +26,7 @@ from vicinal.testing.chaos import liars, partners
 from vicinal.testing.chaos.checkers import reads as check_reads
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
+from vicinal.testing.chaos.checkers.diagnoses import causes_are_named, newest_is_served
 from vicinal.testing.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
 from vicinal.testing.chaos.checkers.heat import HeatPlan
 from vicinal.testing.chaos.checkers.means import expect_means
@@ -157,6 +158,8 @@ def check(history: History) -> Verdict:
     held = results.check()
     check_reads.statuses_are_documented(reads, findings)
     restarts_go_unnoticed(reads, history.received, faults, findings)
+    causes_are_named(faults, findings)
+    newest_is_served(faults, history.reads, findings)
     check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.live_nodes_serve(reads, faults, findings)

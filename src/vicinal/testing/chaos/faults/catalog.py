@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import resource
 import signal
 import time
 from collections.abc import Callable
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 from vicinal.gateway.uplink import secrets
 from vicinal.testing.chaos import fault_shim
 from vicinal.testing.chaos.cluster import SIDES, between
-from vicinal.testing.chaos.faults import archive, clocks, healing, load, operations, rolls, steps
+from vicinal.testing.chaos.faults import archive, clocks, grey, healing, load, operations, rolls, steps
 from vicinal.testing.chaos.faults.clocks import (
     boot_with_wrong_clock,
     fast_clock_one_down,
@@ -164,7 +163,7 @@ def _fill(s: Nemesis, nodes: list[str], majority: bool = True) -> Fault:
         s.cluster.limit_files(node, 0)
     fault = s.last(nodes, at_least_s=s.window_s, majority=majority)
     for node in nodes:
-        s.cluster.limit_files(node, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+        s.cluster.mend_disk(node)
     return fault
 
 
@@ -276,7 +275,10 @@ _OTHERS = (
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
 _ROLLS = (rolls.roll, rolls.reimage, rolls.upgrade)
 _DATAGRAMS = (block_datagrams, block_some_datagrams, rough_datagrams, replay_datagrams)
-_HEALING = (healing.zone, healing.replace_, healing.replaced_returns)
+_HEALING = (
+    *(healing.zone, healing.replace_, healing.replaced_returns),
+    *(healing.replace_unwritable, healing.heir_fails, healing.no_disk_writes),
+)
 _ARCHIVE = (
     archive.store_down,
     archive.store_slow,
@@ -286,7 +288,7 @@ _ARCHIVE = (
 )
 STRIKES: dict[str, Strike] = {
     strike.__name__.strip("_").replace("_", "-"): strike
-    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE + _DATAGRAMS
+    for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE + _DATAGRAMS + grey.STRIKES
 }
 STORE_KINDS = [kind for kind in STRIKES if STRIKES[kind] in _ARCHIVE]
 DECK = (

@@ -19,6 +19,7 @@ HEAL_S = 90
 """After the delay, every cell must have three replicas again within this."""
 OUTLAST_S = 10
 WAYS = KILLED, PAUSED, CUT_OFF = "killed", "paused", "cut off"
+UNWRITABLE = "unable to write"
 
 Statuses = dict[str, health.NodeHealth | None]
 
@@ -80,16 +81,53 @@ def replaced_returns(s: Nemesis) -> list[Fault]:
     return [first, replace(then, kind="isolate")]
 
 
-def _await_replacement(s: Nemesis, node: str, way: str) -> Fault:
+def replace_unwritable(s: Nemesis) -> Fault:
+    """A node runs on, but cannot write. It must be replaced, and is then mended."""
+    fault = _await_replacement(s, node := _two_replicas(s)[0], UNWRITABLE)
+    s.cluster.mend_disk(node)
+    return replace(fault, recovered_s=None)
+
+
+def heir_fails(s: Nemesis) -> Fault:
+    """A node dies, and the first spare's disk fails just before or after it is chosen. Another takes over."""
+    cluster, node, start_s = s.cluster, _two_replicas(s)[0], time.time()
+    pool = cluster.site.newest.pool
+    spares = next((each.spares for each in _statuses(cluster, cluster.nodes).values() if each), ())
+    alike = [each for each in spares if pool.zones.get(each) == pool.zones.get(node)]
+    if len(alike) < 2:
+        return Fault("", start_s, start_s)
+    cluster.kill_node(node)
+    time.sleep(pool.replace_after_s + s.random.uniform(-3, 4))
+    fault = _await_replacement(s, alike[0], UNWRITABLE, gone=[node])
+    cluster.mend_disk(alike[0])
+    cluster.start_node(node)
+    return replace(fault, start_s=start_s, nodes=(node, alike[0]), recovered_s=None, others_serve=False)
+
+
+def no_disk_writes(s: Nemesis) -> Fault:
+    """No holder of a cell can write, for longer than the delay. None may be replaced."""
     cluster = s.cluster
+    before = present_replicas(cluster, cluster.nodes)
+    _take_away(cluster, holders := sorted(set[str]().union(*before.values())), UNWRITABLE)
+    fault = s.last(cluster.nodes, cluster.site.newest.pool.replace_after_s + OUTLAST_S, majority=False)
+    for node in holders:
+        cluster.mend_disk(node)
+    time.sleep(OUTLAST_S)
+    after = present_replicas(cluster, cluster.nodes)
+    return replace(fault, stuck=f"replicas moved from {before} to {after}" * (after != before))
+
+
+def _await_replacement(s: Nemesis, node: str, way: str, gone: Sequence[str] = ()) -> Fault:
+    """The nodes that are `gone` already must be replaced too."""
+    cluster, away = s.cluster, {node, *gone}
     limit_s, start_s = cluster.site.newest.pool.replace_after_s + HEAL_S, time.time()
 
     def is_replaced(statuses: Statuses) -> bool:
         listed = (nodes for each in statuses.values() if each for nodes in each.replicas.values())
-        return _are_whole(statuses) and not any(node in nodes for nodes in listed)
+        return _are_whole(statuses) and all(away.isdisjoint(nodes) for nodes in listed)
 
     _take_away(cluster, [node], way)
-    healed = _await(cluster, cluster.others(node), is_replaced, limit_s)
+    healed = _await(cluster, [each for each in cluster.nodes if each not in away], is_replaced, limit_s)
     stuck, end_s = "" if healed else f"its cells lacked a replica after {limit_s} s", time.time()
     return Fault(s.kind, start_s, end_s, (node,), recovered_s=end_s, stuck=stuck, note=way, others_serve=True)
 
@@ -105,7 +143,10 @@ def _take_away(cluster: Cluster, nodes: Sequence[str], way: str) -> None:
         )
         return
     for node in nodes:
-        (cluster.kill_node if way == KILLED else cluster.pause_node)(node)
+        if way == UNWRITABLE:
+            cluster.limit_files(node, 0)
+        else:
+            (cluster.kill_node if way == KILLED else cluster.pause_node)(node)
 
 
 def _bring_back(cluster: Cluster, nodes: Sequence[str]) -> None:
