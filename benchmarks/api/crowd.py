@@ -1,11 +1,12 @@
 """What a newest read costs one node, under a crowd, with every answer checked.
 
     python benchmarks/api/crowd.py DIR [--gateways 800] [--reads district sensor point] [--rate 0]
-                                       [--connections 200] [--seconds 10] [--python PYTHON]
+                                       [--connections 200] [--seconds 10] [--python PYTHON] [--mob N PATH]
 
 It makes a site in DIR, and runs three nodes whose blocks are made up, so that they need no gateways.
 The first node's read process has the first core, and all else the others. A rate of 0 is as fast as it
 answers. Each point is a new address. `--python` is that of the release to run.
+`--mob` adds N connections that ask for PATH again at once, even if refused. `{}` in it is any sensor.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import functools
 import gc
 import itertools
 import os
+import resource
 import subprocess
 import sys
 import time
@@ -123,15 +125,28 @@ async def crowd(site, scope, options, meter):
             status, body = await wire.exchange(f"GET {path} HTTP/1.1\r\nHost: x\r\n\r\n".encode(), 60)
             log.append((subject, status, body, time.monotonic() - began_s))
 
+    async def press(wire):
+        while True:
+            path = options.mob[1].format(city.sensor_ids[random.integers(len(city))])
+            mob[(await wire.exchange(f"GET {path} HTTP/1.1\r\nHost: x\r\n\r\n".encode(), 60))[0]] += 1
+
+    city, mob = site.plans[0].city, Counter()
+    pressing = [
+        await Wire.open(node.host, node.port, context, "127.0.1.1") for _ in range(int(options.mob[0]))
+    ]
     readers = [asyncio.create_task(read(wire)) for wire in wires]
+    readers += (asyncio.create_task(press(wire)) for wire in pressing)
     await asyncio.sleep(options.warm)
     log.clear()
+    mob.clear()
     before = meter()
     await asyncio.sleep(options.seconds)
     used = meter() - before
-    for reader, wire in zip(readers, wires, strict=True):
+    for reader, wire in zip(readers, wires + pressing, strict=True):
         reader.cancel()
         wire.close()
+    if mob:
+        print("the mob got, a second:", {status: round(n / options.seconds) for status, n in mob.items()})
     return log, used
 
 
@@ -233,8 +248,10 @@ def main():
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--reads", nargs="+", default=["district", "sensor", "point"])
+    parser.add_argument("--mob", nargs=2, default=[0, ""])
     parser.add_argument("--python", default=sys.executable)
     options = parser.parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     subprocess.run([options.python, __file__, "make", options.folder, str(options.gateways)], check=True)
     site, (core, *rest) = Site.open(options.folder), sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, rest)

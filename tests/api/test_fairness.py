@@ -22,9 +22,15 @@ def test_readers_take_turns_and_those_that_pause_are_not_held_up_by_the_eager():
     taken, late = queue.take(5, 1)
     assert (sorted(taken), late) == (["other 0", "other 1", "other 2", "patient", "proxy 0"], [])
     assert queue.take(99, 1)[0][-3:] == ["other 99", "proxy 1", "proxy 2"]
-    queue.put("new", "proxy", True, 2)
-    taken, late = queue.take(5, 2)
-    assert (taken, len(late), queue.size, queue.waited_s) == (["new"], 97, 0, 2)
+
+
+def test_late_reads_are_refused_only_while_a_crowd_waits():
+    queue = turns.FairQueue()
+    for number in range(turns.CROWD + 10):
+        queue.put(number, "proxy", True, 0)
+    assert queue.take(2, turns.WAIT_S_MAX) == ([0, 1], [])
+    assert queue.take(2, 2) == ([10, 11], list(range(2, 10)))
+    assert (queue.size, queue.waited_s) == (turns.CROWD - 2, 2)
 
 
 @pytest.fixture

@@ -145,6 +145,7 @@ def test_a_reader_over_its_rate_is_refused_but_probes_are_not(rig, monkeypatch):
 def shedding(monkeypatch):
     """Every read has to wait for its turn, and has waited too long."""
     monkeypatch.setattr(turns, "WAIT_S_MAX", -1.0)
+    monkeypatch.setattr(turns, "CROWD", 0)
     monkeypatch.setattr(turns.Turns, "_room", property(lambda _: 0, lambda *_: None), raising=False)
 
 

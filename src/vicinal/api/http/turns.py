@@ -14,7 +14,8 @@ from vicinal.schema.errors import Overloaded
 
 Item = TypeVar("Item")
 
-WAIT_S_MAX = 1.5
+WAIT_S_MAX, CROWD = 1.5, 100
+"""A read is refused after this wait, if so many are behind it. With fewer, the node has only had a stall."""
 PAUSE_S = 0.1
 """A connection that asks again sooner than this after an answer is *eager*."""
 TURN_S, STARTS_MAX = 0.01, 16
@@ -56,7 +57,7 @@ class FairQueue(Generic[Item]):
                 side.move_to_end(reader)
             else:
                 del side[reader]
-            (late if now_s - since_s > WAIT_S_MAX else taken).append(item)
+            (late if now_s - since_s > WAIT_S_MAX and self.size >= CROWD else taken).append(item)
             oldest_s = min(oldest_s, since_s)
         self.waited_s = now_s - oldest_s
         return taken, late
