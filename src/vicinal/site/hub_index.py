@@ -19,12 +19,12 @@ Files = tuple[str, ...]
 
 
 def index_of(site: Site, now_s: float) -> HubIndex:
-    """It reads no sensor list."""
+    """It reads no sensor list. The first term covers all earlier windows, so it keeps one with no groups."""
     wanted = Changes.of(site).within_lateness(site, now_s)
-    first = next((at for at, each in enumerate(wanted) if _has_groups(each)), len(wanted) - 1)
+    first = next((at for at, each in enumerate(wanted) if _has_groups(each)), len(wanted))
     terms = tuple(
         IndexedTerm(each.first_window, settings.kinds, settings.lateness_days, _files_of(site, each))
-        for each in wanted[first:]
+        for each in wanted[max(first - 1, 0) :]
         for settings in [site.shared_settings(each)]
     )
     routes = defaultdict[tuple[str, ...], list[str]](list, {site.newest.cells[0].replicas: []})

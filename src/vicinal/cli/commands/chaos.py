@@ -92,9 +92,13 @@ def command(
         mixed,
         grey,
     )
-    if trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells) if devices else broker:
+    if (
+        trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells, recuts=recuts)
+        if devices
+        else broker
+    ):
         raise InputError(
-            "--devices goes only with --minutes, --seed, --fault, --window, --cells and --broker"
+            "--devices goes only with --minutes, --seed, --fault, --window, --cells, --recuts and --broker"
         )
     if trial.is_shaped:
         enter_own_network()
@@ -102,7 +106,7 @@ def command(
         folder, say = (keep or Path(scratch)).absolute(), partial(print, file=sys.stderr)
         if devices:
             verdict = hubs.run(
-                hubs.Trial(devices, minutes, seed, fault or (), window, cells, broker), folder, say
+                hubs.Trial(devices, minutes, seed, fault or (), window, cells, broker, recuts), folder, say
             )
         else:
             verdict = run(trial, folder, say)

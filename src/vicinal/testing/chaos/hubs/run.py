@@ -2,14 +2,14 @@
 
 import itertools
 import random
-import subprocess
-import sys
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -22,7 +22,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable, VicinalError
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.timing import DEADLINE_S, Timing
-from vicinal.live.country import DEVICES, LiveCountry, prepare
+from vicinal.live.country import DEVICES, PATIENCE_S, LiveCountry, prepare
 from vicinal.live.field.devices import Script, Sent, read_record
 from vicinal.live.schedule import sleep_until
 from vicinal.recording.sensors import write_sensors
@@ -34,16 +34,20 @@ from vicinal.site.provisioning.bundle import bundle
 from vicinal.synth.country import KINDS, Network
 from vicinal.testing.chaos import network
 from vicinal.testing.chaos.checkers.verdict import Broken, Findings, KindResult, Promise, Verdict
+from vicinal.testing.chaos.faults.operations import run_command
 from vicinal.testing.chaos.history import Fault
 from vicinal.testing.chaos.hubs import ledger
 
 HUB_KINDS = "hub-kill", "hub-wipe", "hub-pause", "hub-cut"
 NODE_KINDS = "kill", "wipe", "pause"
+SITE_KINDS = "blackout", "restore-all"
+"""These are used only if they are named. No window is due until the nodes have recovered."""
 PERIOD_WINDOWS = (0.2, *[1, 2, 3, 6, 6] * 20)
 """Each device sends with one of these periods."""
 SPARE_SHARE, EDITED_SHARE, EDIT_WINDOWS = 0.02, 0.005, 4
 """So many devices are off the list at first, and so many are added, retired and moved by each edit."""
 MOVE_DEGREES = 0.05
+RECUT_IN_S = 10
 SETTLING_S = 3, 12, 15
 """The last late messages are revised in within these pauses, after each of which it reads everything."""
 
@@ -58,10 +62,11 @@ class Trial:
     window_s: int = 10
     cells: int = 1
     broker: str = ""
+    recuts: bool = False
 
     def __post_init__(self) -> None:
-        if unknown := set(self.kinds) - {*HUB_KINDS, *NODE_KINDS}:
-            choices = ", ".join(HUB_KINDS + NODE_KINDS)
+        if unknown := set(self.kinds) - {*HUB_KINDS, *NODE_KINDS, *SITE_KINDS}:
+            choices = ", ".join(HUB_KINDS + NODE_KINDS + SITE_KINDS)
             raise InputError(f"with --devices there is no fault {min(unknown)!r}; choose from {choices}")
 
 
@@ -87,7 +92,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         late=0.02,
         late_s=2.5 * trial.window_s,
     )
-    editor = _Editor(script.country().city, trial.seed)
+    editor = _Editor(script.country().city, trial)
     cell_sensors = len(editor.whole) // trial.cells + 1 if trial.cells > 1 else CELL_SENSORS
     site, links = prepare(folder, editor.city(), timing, cell_sensors), network.Network(trial.seed)
     with LiveCountry(site) as live, ThreadPoolExecutor() as pool, closing(links):
@@ -101,13 +106,14 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         say(f"Faults begin in {timing.close_s(first) - time.time():.0f} s.")
         waits, edits = pool.submit(_watch, live, windows), pool.submit(editor.run, live, script.end_s)
         sleep_until(timing.close_s(first))
-        faults = list(_strike(live, links, trial, script, say))
+        faults = list(_strike(live, links, editor, trial, script, say))
         say("Letting it settle, and reading everything again.")
-        made, waits_s = edits.result(), waits.result()
+        waits_s = waits.result()
+        edits.result()
         _await_devices(live)
         sent, names = read_record(live.record), editor.whole.sensor_ids[: trial.devices]
         found = _judged(live, names, windows, sent)
-        found.evidence["edits"] = made
+        found.evidence.update(editor.made)
         unheard = ledger.unheard_shares(sent, _read(live, names, windows, "first"), timing)
     return _verdict(trial, faults, list(map(_Window, map(timing.close_s, windows), waits_s, unheard)), found)
 
@@ -132,14 +138,20 @@ def _start(live: LiveCountry, links: network.Network, broker: str) -> None:
 
 def _targets(live: LiveCountry, trial: Trial) -> Iterator[tuple[str, str]]:
     kinds = trial.kinds or HUB_KINDS + NODE_KINDS
-    deck = [(kind, name) for kind in kinds for name in (live.hubs if kind in HUB_KINDS else live.nodes)]
+    names = dict.fromkeys(HUB_KINDS, live.hubs) | dict.fromkeys(NODE_KINDS, live.nodes)
+    deck = [(kind, name) for kind in kinds for name in names.get(kind, ["nodes"])]
     chance = random.Random(trial.seed)
     while True:
         yield from deck if trial.kinds else chance.sample(deck, len(deck))
 
 
 def _strike(
-    live: LiveCountry, links: network.Network, trial: Trial, script: Script, say: Callable[[str], None]
+    live: LiveCountry,
+    links: network.Network,
+    editor: "_Editor",
+    trial: Trial,
+    script: Script,
+    say: Callable[[str], None],
 ) -> Iterator[Fault]:
     """A third of the faults begin just at a close, when reports are under way."""
     chance, window_s = random.Random(trial.seed), trial.window_s
@@ -149,7 +161,16 @@ def _strike(
         start_s, lasts_s = time.time(), chance.uniform(0.5, 2) * window_s
         if start_s + lasts_s > script.end_s:
             return
+        failure = ""
         match kind.removeprefix("hub-"):
+            case "blackout":
+                live.kill_jobs(live.nodes)
+                time.sleep(lasts_s)
+                for node in live.nodes:
+                    live.restart_node(node)
+            case "restore-all":
+                with editor.turn:
+                    start_s, failure = _restore_all(live, lasts_s)
             case "pause":
                 live.pause_node(name)
                 time.sleep(lasts_s)
@@ -163,27 +184,63 @@ def _strike(
                 time.sleep(lasts_s)
                 live.restart_node(name)
         end_s, unsafe = time.time(), live.await_calm()
-        stuck = f"{', '.join(unsafe)} cannot be stopped" * bool(unsafe)
+        stuck = failure or f"{', '.join(unsafe)} cannot be stopped" * bool(unsafe)
         after = stuck or f"recovered in {time.time() - end_s:.1f} s"
         say(f"{start_s - script.start_s:7.1f} s  {kind} {name} for {end_s - start_s:.1f} s; {after}")
-        yield Fault(kind, start_s, end_s, (name,), recovered_s=time.time(), stuck=stuck)
+        yield Fault(
+            kind,
+            start_s,
+            end_s,
+            (name,),
+            majority=kind not in SITE_KINDS,
+            recovered_s=time.time(),
+            stuck=stuck,
+        )
         if stuck:
             return
+
+
+def _restore_all(live: LiveCountry, age_s: float) -> tuple[float, str]:
+    """Every node goes back to a backup of that age, so only the hubs have what came since.
+
+    Returns when they were lost, and any command's complaint.
+    """
+
+    def options(node: str) -> tuple[str | Path, ...]:
+        return live.site.path, "--node", node, "--data", live.node_data(node)
+
+    with TemporaryDirectory(dir=live.data) as folder:
+        failures = [run_command("backup", *options(node), "--out", Path(folder, node)) for node in live.nodes]
+        time.sleep(age_s)
+        lost_s = time.time()
+        live.kill_jobs(live.nodes)
+        for node in live.nodes:
+            live.wipe(node)
+            failures.append(run_command("restore", *options(node), Path(folder, node)))
+    for node in live.nodes:
+        live.restart_node(node)
+    until_s = time.time() + PATIENCE_S
+    while (failure := run_command("apply", live.site.path)) and time.time() < until_s:
+        time.sleep(1)
+    return lost_s, "; ".join(filter(None, [*failures, failure]))
 
 
 class _Editor:
     """Every device sends all the time, whether or not it is listed."""
 
-    def __init__(self, whole: City, seed: int) -> None:
-        self.whole, self._chance = whole, np.random.default_rng(seed)
+    def __init__(self, whole: City, trial: Trial) -> None:
+        self.whole, self._chance = whole, np.random.default_rng(trial.seed)
+        self.made = dict.fromkeys(["edits", *["recuts"] * trial.recuts], 0)
+        """How many succeeded. The sorts take turns."""
+        self.turn = threading.Lock()
         self._listed = self._chance.random(len(whole) // len(KINDS)) > SPARE_SHARE
 
     def city(self) -> City:
         return self.whole.take(np.flatnonzero(np.tile(self._listed, len(KINDS))))
 
-    def run(self, live: LiveCountry, end_s: float) -> int:
-        """Returns how many edits succeeded. One that a fault holds up goes with the next."""
-        pause_s, path, made = EDIT_WINDOWS * live.site.timing.window_s, live.data / "sensors.csv", 0
+    def run(self, live: LiveCountry, end_s: float) -> None:
+        """A change that a fault holds up goes with the next."""
+        pause_s, path = EDIT_WINDOWS * live.site.timing.window_s, live.data / "sensors.csv"
         while time.time() + 1.5 * pause_s < end_s:
             time.sleep(pause_s * self._chance.uniform(0.5, 1))
             draws = self._chance.random((2, len(self._listed)))
@@ -191,10 +248,13 @@ class _Editor:
             moves = MOVE_DEGREES * self._chance.normal(size=len(self._listed)) * (draws[1] < EDITED_SHARE)
             self.whole = replace(self.whole, lat=self.whole.lat + np.tile(moves, len(KINDS)))
             write_sensors(self.city(), path)
-            command = [sys.executable, "-Pm", "vicinal", "apply", str(live.site.path), "--sensors", str(path)]
-            with live.log("apply").open("a") as log:
-                made += not subprocess.run([*command, "--overrule"], stdout=log, stderr=log).returncode
-        return made
+            sort = min(self.made, key=self.made.__getitem__)
+            size = len(self.whole) // (2 + self.made[sort] % 2) + 1
+            cut = ("--recut", "--cell-sensors", size, "--in-seconds", RECUT_IN_S) if sort == "recuts" else ()
+            with self.turn, live.log("apply").open("a") as log:
+                failure = run_command("apply", live.site.path, "--sensors", path, "--overrule", *cut)
+                print(f"{time.time():.0f} {sort}: {failure or 'applied'}", file=log)
+            self.made[sort] += not failure
 
 
 def _watch(live: LiveCountry, windows: range) -> list[float]:
@@ -254,7 +314,11 @@ def _judged(live: LiveCountry, names: Sequence[str], windows: range, sent: list[
 def _verdict(trial: Trial, faults: list[Fault], windows: list[_Window], found: Findings) -> Verdict:
     kinds: dict[str, KindResult] = {}
     for close_s, wait_s, _ in windows:
-        if wait_s > DEADLINE_S:
+        is_due = not any(
+            not each.majority and each.start_s - DEADLINE_S < close_s < (each.recovered_s or 0)
+            for each in faults
+        )
+        if wait_s > DEADLINE_S and is_due:
             found.broke(Promise.DEADLINE, f"the window that closed at {close_s} took {wait_s:.1f} s")
     for fault in faults:
         result, recovered_s = kinds.setdefault(fault.kind, KindResult()), fault.recovered_s or fault.end_s

@@ -1,0 +1,47 @@
+"""A running city of pole gateways takes on its first hub."""
+
+import json
+import time
+
+import pytest
+
+from tests.hub.network import TOKEN, Network
+from tests.node.tier import until
+from tests.site.cities import country, vicinal, write_list
+from vicinal.client import Client
+from vicinal.core.timing import Timing
+from vicinal.site import paths
+from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.site.site import Site
+
+pytestmark = pytest.mark.live
+TIMING = Timing(2, 2)
+
+
+def test_a_hub_starts_with_no_devices_and_takes_them_only_from_the_edit_on(tmp_path):
+    with Network(folder := tmp_path / "site", country(4, 1, poles=4), 0, TIMING, hubs=0) as net:
+        net.tier.start()
+        inputs = f'[http]\ntoken = "{TOKEN}"\nformat = "json"\nfields.pm25.unit = "µg/m³"\n'
+        (folder / paths.INPUTS).write_text(inputs)
+        (address,) = loopback_addresses(1)
+        until(lambda: "Hub added" in vicinal("apply", folder, "--add-hub", address, code=None))
+        net.urls = {"h1": f"http://{address}"}
+        net.start()
+        until(lambda: net.ask("h1", "/readyz")[0] == 200)
+
+        def post(device, window):
+            reading = {"id": device, "pm25": 7, "time": TIMING.start_s(window) + 1}
+            return net.ask("h1", "/v1/readings", json.dumps(reading).encode())
+
+        status, text = post("dev3", TIMING.window_at(time.time()))
+        assert status == 422 and "gateway" in text
+        moved = [(row[0], "", *row[2:]) if row[0] == "dev3" else row for row in country(4, 1, poles=4)]
+        edited = write_list(tmp_path / "list.csv", [*moved, ("new", "", *moved[-1][2:])])
+        until(lambda: "Sensors added" in vicinal("apply", folder, "--sensors", edited, code=None))
+        first = Site.open(folder).newest.first_window
+        until(lambda: TIMING.window_at(time.time()) >= first and post("new", first)[0] == 202)
+        assert post("dev3", first)[0] == 202
+        assert post("dev3", first - 1)[0] == post("new", first - 1)[0] == 422
+        with Client.for_site(folder, 90) as client:
+            client.window(TIMING.start_s(first), scope="district", wait=60)
+        until(lambda: net.exact([first]) == {"dev3": {first: 7}, "new": {first: 7}})
