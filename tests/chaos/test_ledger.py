@@ -19,9 +19,12 @@ def undated(time_s, value, took_s=0.01):
     return Sent(0, time_s, False, False, [value], time_s + took_s)
 
 
-def broken(sent, means, listed=(True,) * 4):
+def broken(sent, means, listed=(True,) * 4, partial=(NONE,) * 4):
     """The windows are [100, 110) to [130, 140)."""
-    published, found = Published(range(10, 14), np.array([listed]), np.array([means])[..., None]), Findings()
+    published, found = (
+        Published(range(10, 14), np.array([listed]), *np.array([[means], [partial]])[..., None]),
+        Findings(),
+    )
     check(sent, published, Timing(10, 10), ["dev"], found)
     return set(found.counts)
 
@@ -64,8 +67,22 @@ def test_only_a_device_that_is_off_the_list_may_be_refused():
     assert not broken(sent, [NONE] * 4, off) and not broken([dated(115, 4)], [NONE] * 4, off)
 
 
+def test_a_refused_reading_cannot_count_after_its_refusal_and_the_last_list_holds_on():
+    refused, off = Sent(0, 105, False, False, [4], None, "422", 105.1), (False, True, True, True)
+    assert broken([refused], [NONE, NONE, 4, NONE], off) == {Promise.COUNTS_ONCE}
+    after = [dated(165, 4, confirmed=False)]
+    assert broken(after, [NONE] * 4) == {Promise.TAKEN} and not broken(after, [NONE] * 4, off[::-1])
+
+
+def test_a_window_may_be_partial_only_where_the_device_left_a_gap_and_only_with_its_readings_mean():
+    sent = [*(dated(time_s, 1) for time_s in (101, 104, 107)), dated(111, 2), dated(114, 4)]
+    assert not broken(sent, [1, NONE, NONE, NONE], partial=[NONE, 3, NONE, NONE])
+    assert broken(sent, [1, NONE, NONE, NONE], partial=[NONE, 2, NONE, NONE])
+    assert broken(sent, [NONE, 3, NONE, NONE], partial=[1, NONE, NONE, NONE])
+
+
 def test_a_reading_that_came_in_time_and_was_first_estimated_is_unheard():
-    first = Published(range(10, 13), np.ones((1, 3), bool), np.array([[[4], [NONE], [NONE]]]))
+    first = Published(range(10, 13), np.ones((1, 3), bool), np.array([[[4], [NONE], [NONE]]]), None)
     assert unheard_shares([dated(105, 4), dated(115, 4), dated(129.999, 4)], first, Timing(10, 10)) == [
         0,
         1,

@@ -72,6 +72,8 @@ class Sent(msgspec.Struct, array_like=True, gc=False):
     confirmed_s: float | None = None
     """When the broker acknowledged it, or a hub answered 202."""
     refusal: str = ""
+    refused_s: float | None = None
+    """When a hub gave that answer, after which it was not sent again."""
 
 
 class _Ways(NamedTuple):
@@ -159,7 +161,7 @@ class _Devices:
         if status == HTTPStatus.ACCEPTED:
             sent.confirmed_s = sent.confirmed_s or time.time()
         else:
-            sent.refusal = f"{status} {text}"
+            sent.refusal, sent.refused_s = f"{status} {text}", time.time() if status else None
 
     def _note_acknowledgements(self) -> None:
         while self._published and (self._published[0][0].rc or self._published[0][0].is_published()):

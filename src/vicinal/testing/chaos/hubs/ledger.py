@@ -14,7 +14,7 @@ from vicinal.live.field.devices import Sent
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
 
 EARLY_S, LATE_S = 1.0, 0.25
-"""How long before it was sent, and after it was confirmed, a message with no time may be dated."""
+"""How long before it was sent, and after it was answered, a message with no time may be dated."""
 TOLERANCE = 2e-3
 
 
@@ -24,6 +24,8 @@ class Published(NamedTuple):
     """(devices, windows)"""
     means: Floats
     """(devices, windows, kinds): NaN unless it is exact."""
+    partial_means: Floats
+    """Likewise, NaN unless only part of the window is said to be observed."""
 
 
 class Reading(NamedTuple):
@@ -46,10 +48,13 @@ def check(
         own, is_listed = by_device[device], listed.tolist()
         readings = [_reading(each, published.windows, is_listed, timing) for each in own]
         for each, reading in zip(own, readings, strict=True):
-            if each.confirmed_s is None and all(is_listed[max(reading.first - 1, 0) : reading.last + 2]):
+            since = min(max(reading.first - 1, 0), len(is_listed) - 1)
+            if each.confirmed_s is None and all(is_listed[since : reading.last + 2]):
                 found.broke(
                     Promise.TAKEN, f"{names[device]} at {each.time_s:.3f}: {each.refusal or 'no answer'}"
                 )
+        if not np.isnan(partial := published.partial_means[device]).all():
+            means = np.where(_has_gap(readings, len(means))[:, None] & np.isnan(means), partial, means)
         if (at := first_misfit(readings, means)) is not None:
             near = [
                 each
@@ -78,15 +83,19 @@ def unheard_shares(sent: Sequence[Sent], first: Published, timing: Timing) -> li
     return list(shares.tolist())
 
 
+def _has_gap(readings: Sequence[Reading], windows: int) -> Bools:
+    """Where a fast device itself left out a reading, which a hub rightly shows as part of the window."""
+    firsts = np.array([each.first for each in readings if each.first == each.last >= 0], np.intp)
+    counts = np.bincount(firsts, minlength=windows)[:windows]
+    return np.asarray((counts > 1) & (counts < counts.max()))
+
+
 def _reading(sent: Sent, windows: range, is_listed: list[bool], timing: Timing) -> Reading:
     first = last = timing.window_at(sent.time_s) - windows.start
     if not sent.is_dated:
         first = timing.window_at(sent.time_s - EARLY_S) - windows.start
-        last = (
-            len(windows)
-            if sent.confirmed_s is None
-            else timing.window_at(sent.confirmed_s + LATE_S) - windows.start
-        )
+        answered_s = sent.confirmed_s or sent.refused_s
+        last = timing.window_at(answered_s + LATE_S) - windows.start if answered_s else len(windows)
     is_seen = first >= 0 and last < len(windows) and all(is_listed[first : last + 1])
     return Reading(first, last, is_seen and sent.confirmed_s is not None, sent.values)
 

@@ -283,7 +283,7 @@ def _read(
     live: LiveCountry, names: Sequence[str], windows: range, view: Literal["read", "first"]
 ) -> ledger.Published:
     shape, ids = (len(names), len(windows)), pa.array(names)
-    published = ledger.Published(windows, np.zeros(shape, bool), np.full((*shape, len(KINDS)), np.nan))
+    published = ledger.Published(windows, np.zeros(shape, bool), *np.full((2, *shape, len(KINDS)), np.nan))
     with Client.for_site(live.site.path, 60) as client:
         for (at, window), (place, kind) in itertools.product(enumerate(windows), enumerate(KINDS)):
             start_s, name = live.site.timing.start_s(window), DEFAULT_KINDS[kind].name
@@ -291,7 +291,9 @@ def _read(
             devices = pc.index_in(table["id"].cast(pa.string()), ids).to_numpy()
             is_exact = pc.equal(table["status"].cast(pa.string()), "exact").to_numpy()
             published.listed[devices, at] = True
-            published.means[devices, at, place] = np.where(is_exact, table["mean"].to_numpy(), np.nan)
+            means, is_partial = table["mean"].to_numpy(), ~is_exact & (table["observed"].to_numpy() > 0)
+            published.means[devices, at, place] = np.where(is_exact, means, np.nan)
+            published.partial_means[devices, at, place] = np.where(is_partial, means, np.nan)
     return published
 
 
