@@ -1,0 +1,63 @@
+# Grey failures
+
+Clean deaths were handled well. A machine that half worked stayed in its seat, or `status` blamed the wrong thing.
+Links below were shaped packet by packet, under BBR. Each figure is one run on four cores of a busy machine, which other tests shared.
+
+## Disks
+
+Each node makes a small synced write every 2 s. The failure detector takes "cannot write" for silence, so there is no second rule for replacing,
+for choosing a spare, for an heir that fails, or for a fault of many nodes at once. A node counts itself silent too, or it would refuse
+to endorse the step that passes it over, and five registrars need four. A slow or nearly full spare is only ranked last, since all may be so.
+
+## Votes first
+
+At 1 Mbit/s a backlog queued for 4 s ahead of heartbeats, and nodes lost each other.
+
+| Option | Trouble |
+|---|---|
+| Priorities within one connection | The kernel's buffer and the link's queue are still first come, first served |
+| A second connection alone | TCP fills the link's queue, and a transfer cannot be withdrawn once it is written |
+| Pace by the kernel's delivery rate | Linux only, and blind behind a proxy |
+| **A second connection, in acknowledged pieces, with a window that follows the delay** | Built |
+
+Requests are sorted by type and by their window's age. A context variable was the first plan, but shared tasks would have inherited it.
+
+Each step, with 40,000 sensors on 2 Mbit/s, and 22 minutes of backlog from all 40 gateways:
+
+| Step | Median and worst wait | Newest reads that failed |
+|---|---|---|
+| The paced connection, and taking late reports only as fast as it carries them | 12.2 and 20.5 s; again 3.7 and 19.0 s | None |
+| No rival for a block that is arriving, and old windows gather while the backlog streams | 1.8 and 3.5 s | None |
+
+The guess that pacing would be enough was wrong. A log of large frames showed one window's block crossing the links 20 times. The leader's
+`Accept` took over the 0.9 s after which the next replica steps in, and each rival's `Promise` carried the block again. A replica now
+sees the frame arriving, and waits for it until 6 s after the close.
+
+In that run a live block still got only a third of the link, since a queue of 100 ms never shows the pacer much delay. So bulk also
+stands back while its own node has a live message on a narrow link.
+
+A first window of 128 KiB held a link of 256 kbit/s for 5 s, and undamped steps made the queue swing. It is now 16 KiB, and grows fourfold
+when a whole window arrives at once. That also keeps a busy process from being taken for a narrow link.
+
+A restart beside a dead node, on the same links, had its first window after 1.3 s. It had taken 28 s at 3 Mbit/s.
+
+The manual's floor was first to be 256 kbit/s. `backlog-on-narrow-links` refuted that on 2,000 sensors: windows took 30 s, and 18% of reads failed.
+Revisions, relayed reads and a fit of 128 KB do not shrink with the city. It is now 1 Mbit/s.
+
+## One diagnosis
+
+| First try | What went wrong | Now |
+|---|---|---|
+| Timers' lag on the whole second | It missed a node that had 5% of the time, and would fall in step with any CPU quota | Uneven ticks, and a limit of 30 ms |
+| Narrow if data waits and loss is low | At 32 kbit/s connections collapse, and it said lossy or cut | Loss or silence beside a long queue is narrow too |
+| Narrow if the round trip has grown by 0.5 s | It said so of a distant node | Dropped |
+| The part in which a replica is slower than its peers | A starved node's disk and network look slow too | Used only if nothing is past its own limit |
+
+A slow disk, link or CPU is a problem only once it does harm, or any busy machine would be unhealthy.
+A node cannot tell a cut link from a dead peer, so `status` decides that, having asked both.
+
+## Missed windows
+
+They had one lane, and two round trips each. Now those older than 30 windows have up to 32 lanes. One block is built at a time, so a live window
+waits for one build at most. The newest 30 stay in turn, as each is estimated from the one before.
+`benchmarks/recovery/gap.py --gateways 18 --hours 24 --minutes 5 --round-trip-ms 150` measures it.
