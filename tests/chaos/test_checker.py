@@ -190,6 +190,47 @@ def refuses_beside_a_lost_zone(record):
     record.answers.append(Answer(Ask.NEWEST, "n3", CLOSE_S, {}, status=503))
 
 
+def refuses_on_narrow_links(record):
+    record.faults.append(Fault("backlog-on-narrow-links", CLOSE_S - 6, CLOSE_S + 9, serves_newest=True))
+    record.answers.append(Answer(Ask.NEWEST, "n3", CLOSE_S, {}, status=503))
+
+
+def names_a_cause_late(record):
+    record.faults.append(Fault("packet-loss", CLOSE_S, CLOSE_S + 9, cause="link_lossy", named_after_s=31))
+
+
+def never_names_a_cause(record):
+    record.faults.append(Fault("packet-loss", CLOSE_S, CLOSE_S + 9, cause="link_lossy"))
+
+
+def calls_a_sound_node_down(record):
+    named = {"cause": "link_lossy", "named_after_s": 5}
+    record.faults.append(Fault("packet-loss", CLOSE_S, CLOSE_S + 9, called_down=("n2",), **named))
+
+
+def restores_all(record, raised_from_s, raised_until_s=FINAL_S + 99):
+    """Reads between those times show the first windows with a floor."""
+    record.faults.append(Fault("restore-all", CLOSE_S, CLOSE_S + 1, recovered_s=CLOSE_S + 2))
+    for answer in record.answers:
+        if raised_from_s <= answer.asked_s < raised_until_s and answer.ask is not Ask.FEED:
+            for each in answer.body.get("results", ()):
+                each["version"] += 1_000_000 * (each["window_start"] < stamp(START_S + 20))
+
+
+def forgets_a_floor(record):
+    restores_all(record, FINAL_S, FINAL_S + 9)
+    first = record.find(Ask.FINAL, FIRST)[0]
+    lowered = [each | {"version": each["version"] % 1_000_000} for each in first.body["results"]]
+    record.add(Ask.WINDOW, "n2", FINAL_S + 10, lowered, FIRST)
+
+
+def test_a_floor_passes_only_after_a_restore_of_all_nodes():
+    restores_all(record := faultless(), FINAL_S)
+    assert not (verdict := record.verdict()).broken and verdict.evidence["raised rows"]
+    record.faults.pop()
+    assert record.verdict().broken
+
+
 def answers_alone(record):
     record.faults.append(Fault("isolate", CLOSE_S - 1, CLOSE_S + 3, ("n3",), alone=("n3",)))
 
@@ -707,7 +748,7 @@ SPOILERS = {
     Promise.CLOSED: [publishes_the_future],
     Promise.KEPT: [loses_an_acknowledged_report, leaves_a_window_out_of_an_hour],
     Promise.DELIVERED: [never_takes_a_report, keeps_a_gateway_waiting, refuses_a_good_report],
-    Promise.VERSION: [serves_an_old_version, serves_an_old_hour],
+    Promise.VERSION: [forgets_a_floor, serves_an_old_version, serves_an_old_hour],
     Promise.ONE_VALUE: [gives_a_version_two_estimates, gives_a_version_two_bounds],
     Promise.REVISED_FOR_CAUSE: [
         estimates_what_was_exact,
@@ -724,6 +765,11 @@ SPOILERS = {
     Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node, is_slow_after_a_stall],
     Promise.REFUSES: [answers_alone, hangs_alone, acknowledges_alone],
     Promise.SERVES: [refuses_beside_a_lost_zone],
+    Promise.NARROW: [refuses_on_narrow_links],
+    Promise.NAMED: [names_a_cause_late, never_names_a_cause],
+    Promise.NOT_DOWN: [calls_a_sound_node_down],
+    Promise.COUNTS_ONCE: [],  # Those of hubs are in `test_ledger.py`.
+    Promise.TAKEN: [],
     Promise.FILLED: [leaves_a_gap, never_lists_the_oldest_alerts],
     Promise.RESUMES: [resumes_late],
     Promise.RECOVERS: [never_catches_up],
