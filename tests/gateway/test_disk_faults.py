@@ -35,13 +35,18 @@ OUTAGE_S, POWER_CUTS_S = range(22, 45), (65, 130)
 SHARES = 4
 
 
+class NoDatagrams:
+    def __getattr__(self, _):
+        return lambda *_: set()
+
+
 class Nodes:
     """Stands for the link too. Like the real ones, they keep a sensor's fullest report of each window."""
 
     replicas, sparing = 1, False
 
     def __init__(self):
-        self.results, self.backlog = {}, 0
+        self.results, self.backlog, self.datagrams = {}, 0, NoDatagrams()
 
     def __getattr__(self, _):
         return lambda *_: set()

@@ -33,7 +33,7 @@ def test_a_revocation_reaches_a_retired_node_that_still_runs(tmp_path):
 
 def test_an_old_bundle_opens_on_an_empty_disk_with_settings_that_lack_a_retired_node(tmp_path):
     site = starting.Starting(tmp_path, 4)
-    enrolment._remove_nodes(site.site.path / paths.SETTINGS, {"n1"})
+    enrolment.remove_from_settings(site.site.path / paths.SETTINGS, "node", {"n1"})
     shutil.copy(site.site.path / paths.SETTINGS, tmp_path / "n2")
     assert Site.start(tmp_path / "n2", site.data("n2")).node("n1") == site.site.node("n1")
 

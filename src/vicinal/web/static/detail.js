@@ -189,7 +189,7 @@ export class Detail {
       element(
         "div.quiet",
         `${kindName(row.kind)}, ${duration(this.#city.site.window_s)} ${what} to ${clock(seconds(row.window_end))}`,
-        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", home.gateway && [link("gateway", home.gateway), " · "], link("point", spotId(home.at), null, "all kinds here")],
+        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", ...(home.gateway ? [link("gateway", home.gateway), " · "] : []), link("point", spotId(home.at), null, "all kinds here")],
       ),
       element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status), " ", category(row)),
       likelyRange(row),
