@@ -8,6 +8,7 @@ themselves have tests, but mostly no second reader. [judges.md](judges.md) cover
 [alerts-second-reading.md](alerts-second-reading.md) judges the twins of alerts and bounds, and [expected-failures.md](expected-failures.md) classes every expected failure.
 [broker-queues.md](broker-queues.md) judges the tests of brokers' queues, and the twins of running means. [late-fixes.md](late-fixes.md) tests the testers' last fixes.
 [last-fixes-and-limits.md](last-fixes-and-limits.md) tests those that followed, and judges each known loss and wrong answer.
+[datagrams.md](datagrams.md) reviews the profile of datagrams, and [packs-and-reads.md](packs-and-reads.md) tests packs, batched reads and installs.
 
 ## Wrong answers that remain
 
