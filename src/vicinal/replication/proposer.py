@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from random import Random
 
-from vicinal.aio import Background, outcome
+from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState
@@ -32,6 +32,7 @@ from vicinal.replication.store import Ballot, Value
 
 TRIES = 6
 BACKOFF_S = 0.03
+RIVAL_S = 3.0
 OTHER_PEER_S = 0.5
 """How long a live window waits for a second peer to say which blocks it has."""
 
@@ -186,7 +187,20 @@ class Proposer:
                 return
             self._round = max(self._round, nack.promised[0])
             await asyncio.sleep(self._random.uniform(0.2, 1) * BACKOFF_S * 2**attempt)
+            if await self._rival_wins(value):
+                return
         raise Unavailable("rival proposers kept outbidding")
+
+    async def _rival_wins(self, value: Value) -> bool:
+        """On a narrow link a rival's block outlasts any backoff, and each new try would send it again."""
+        traffic, until_s = self._peers.traffic, monotonic_s() + RIVAL_S
+        while monotonic_s() < until_s and any(
+            traffic.is_full(peer) or traffic.is_arriving(peer) for peer in self._peers.heard()
+        ):
+            await self._state.changed.wait(BACKOFF_S)
+            if await self._state.serial(value.window) >= value.serial:
+                return True
+        return False
 
     def _ballot(self, window: int, serial: int) -> Ballot:
         """A new one, above any that this replica has promised."""

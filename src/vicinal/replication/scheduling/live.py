@@ -24,7 +24,7 @@ FAILOVER_DELAY_S = 0.9
 TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
 ARRIVING_S = 6.0
-"""After a close. Until then it awaits a block that is on its way, since a rival would need the same link."""
+"""After a close. Until then it awaits a block that a narrow link holds up, as a rival would need the same."""
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
 TURN_S = 2.0
@@ -192,8 +192,12 @@ class LiveScheduler:
             timer.cancel()
 
     def _ahead(self, window: int) -> dict[str, Heartbeat]:
-        """Once a window is late, a slow heartbeat is more likely to be from overload than from a death."""
-        return self._peers.ahead(self._able(), patient=self._gatherer.age_s(window) > BEHIND_S)
+        """Once a window is late, a slow heartbeat is more likely to be from overload than from a death.
+
+        So it is on a full link.
+        """
+        is_full = any(map(self._peers.traffic.is_full, self._config.peers))
+        return self._peers.ahead(self._able(), patient=is_full or self._gatherer.age_s(window) > BEHIND_S)
 
     async def _follow_earlier(self, window: int, until_s: float) -> None:
         """Waits for the live windows before this one to be decided."""
@@ -220,7 +224,9 @@ class LiveScheduler:
         gathered = [peer.attending[window] for peer in ahead.values() if window in peer.attending]
         if not gathered or self._gatherer.age_s(window) >= TAKE_OVER_S:
             return False
-        if self._gatherer.age_s(window) < ARRIVING_S and any(map(self._peers.traffic.is_arriving, ahead)):
+        traffic = self._peers.traffic
+        is_slowed = any(traffic.is_arriving(peer) or traffic.is_full(peer) for peer in ahead)
+        if is_slowed and self._gatherer.age_s(window) < ARRIVING_S:
             return True
         ready = any(gathered) or not self._gatherer.arrivals.missing(window)
         idle = (hedging or not self._builder.busy) and not self._gatherer.pressed()
