@@ -36,6 +36,10 @@ sees the frame arriving, and waits for it until 6 s after the close.
 In that run a live block still got only a third of the link, since a queue of 100 ms never shows the pacer much delay. So bulk also
 stands back while its own node has a live message on a narrow link.
 
+With 24,000 sensors on 1 Mbit/s, one run in two still had a window of 22.8 s, on saturated cores. In the run that passed, the second replica outbid the first in
+four windows of five, since 0.9 s ran out before any frame was seen, and a backoff of 30 ms is nothing beside a block's 0.6 s. Now a replica behind a full link
+leaves the window to the first until 6 s, and an outbid one waits up to 3 s for its rival. The next run had no rival votes, and a worst wait of 3.5 s.
+
 A first window of 128 KiB held a link of 256 kbit/s for 5 s, and undamped steps made the queue swing. It is now 16 KiB, and grows fourfold
 when a whole window arrives at once. That also keeps a busy process from being taken for a narrow link.
 

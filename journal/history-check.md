@@ -645,3 +645,16 @@ None lost a report, gave a wrong exact value, sent a version back or missed an a
 Faults begin when the one before has healed, so a run does not repeat an earlier one's timing: that N did not show proves little. [Its fix](bugs/spell-in-missed-windows-gets-no-alert.md) has its own trials.
 
 Seed 13003 ran again at `fd458e0a`, on six cores as it first had, with 42 faults. It **failed** too: one all-clear was late at both receivers, and one alert for a missed window came 1.6 s late. Nothing was lost.
+
+## Seed 15001 once more, and what its delays are made of
+
+It ran at `c27dbd8c` on four cores, which other tests shared, with 47 faults. It **failed**, and lost nothing. The record of reads and reports shows three things.
+
+| What was late | What the record shows | State |
+|---|---|---|
+| One node's read of one window, after 15.3 s, with most gateways' clocks 40 days behind | Once the clocks were right, the median read on all nodes took 4.6 s, against 0.02 s before. It fits [seed 13005](checks/seed-13005.md), where some 700 gateways filed their readings again on the nodes' cores | The cores were not sampled. Gateways in the field have their own |
+| An alert for a missed window, by 0.7 s, after `fast-clock-one-down` | The third node had caught up 3 s after its start, and the two missed windows were read 16 and 21 s after it. Their correction rode on the next close, 23 s after the start, whose block took 7 s | Open. It is the cause of [simulation seed 401171](bugs/missed-hazard-waits-for-the-next-long-window.md) with shorter windows |
+| Alerts and all-clears after `blackout-in-edit`, by up to 11 s | Three other sites were being tested on the same cores for exactly those 50 s. The median read took 2 to 4 s | It shows nothing |
+
+So a correction takes the catch-up, the fill, up to one window, and that window's wait. With 40,000 sensors on a core for each node, that is about the whole 30 s.
+Only a correction between closes would take out the last two. Seeds 13003 and 15002 were not run again.

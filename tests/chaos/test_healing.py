@@ -38,4 +38,6 @@ def test_they_are_dealt_only_to_a_site_that_has_those():
     def dealt(**options):
         return set(itertools.islice(run._kinds(run.Trial(**options)), 200))
 
-    assert dealt(zones=True, spares=3) - dealt() == {"zone", "replace", "replaced-returns"}
+    of_spares = {"replace", "replaced-returns", "replace-unwritable", "no-disk-writes"}
+    assert dealt(zones=True, spares=3) - dealt() == {"zone", *of_spares}
+    assert dealt(spares=2) - dealt() == {"heir-fails", *of_spares}
