@@ -137,6 +137,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Reports as datagrams](datagrams.md)
 - [Devices with no gateway, as the site and the nodes see them](groups.md)
 - [The cost of a report, from the socket to the block](report-cost.md)
+- [Packs, and plain batches](packs.md)
 - [Sensor lists that are never read whole](sensor-lists.md)
 - [One worker for each core](workers.md)
 - [What a worker spends outside the estimator](worker-cost.md)

@@ -23,6 +23,8 @@ are acknowledged after a crash with a peer down. So what is built is:
 It has a price: gateways keep the gap's reports, and offer them every 20 to 40 s until the third replica is back, which also delays their other
 backlog by as much. Dropping it would delete `Withheld` and `PartlyAcknowledged`. That is for the owner to decide.
 
+**It was dropped with [packs](packs.md).** The model now acknowledges everywhere, and a `Withheld` from a node of level 3 counts as stored.
+
 ## Moves
 
 A replica on an old disk can redeem at a holder that has been replaced unawares. At first, any move therefore dropped all tokens and the trust

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import time
 from collections import Counter
 from functools import partial
@@ -11,6 +12,7 @@ import msgspec
 import pytest
 
 from tests.admin.editing import decide
+from tests.alerts.test_live import get
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node import test_upkeep
@@ -21,6 +23,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import FORMAT, Batch, ChainProof, Outcome, Receipt, Revocation, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.live.harness import LiveCity, prepare
 from vicinal.node.cluster.witnesses import named_by
 from vicinal.node.ingest.late_edits import LateEdits
 from vicinal.node.ingest.routing_table import Routes
@@ -249,3 +252,20 @@ def test_terms_that_come_while_a_report_is_written_are_in_its_receipt(bench, mon
         assert all(each.schedule.terms[-1].roster.gateway == name for name, each in answers.items())
 
     bench.play(story)
+
+
+def test_real_gateways_send_plain_batches(tmp_path):
+    """A field that gateways began to send in every batch would otherwise only make nodes slow."""
+
+    async def plain_reports(url):
+        found = re.search(r"^vicinal_reports_stored_plain_total\S* (\S+)", await get(url + "/metrics"), re.M)
+        return float(found[1])
+
+    async def story():
+        prepare(tmp_path, 4, 3, nodes=1, timing=Timing(2, 1), history=0, lead_in_s=4, open_reads=True)
+        with LiveCity(tmp_path) as live:
+            await asyncio.to_thread(live.start_all)
+            while await plain_reports(live.site.reader_urls()[0]) < 8:
+                await asyncio.sleep(0.5)
+
+    asyncio.run(asyncio.wait_for(story(), 120))
