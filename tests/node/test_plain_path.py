@@ -10,6 +10,7 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.admin.editing import decide
 from tests.alerts.test_live import get
@@ -27,6 +28,7 @@ from vicinal.live.harness import LiveCity, prepare
 from vicinal.node.cluster.witnesses import named_by
 from vicinal.node.ingest.late_edits import LateEdits
 from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.statuses import GatewayStatuses
 from vicinal.node.ingest.submission import Arrival
 from vicinal.node.messages.cluster import Release
 from vicinal.replication.gateway_clocks import GatewayClocks
@@ -38,6 +40,7 @@ FIELDS = {
     "gateway": ["a stranger"],
     "backlog": [3],
     "notices": [["help"]],
+    "dropped": [["a reading"]],
     "plan": [0, 2, 9],
     "format": [1, 3, FORMAT + 1],
     "withheld": [2],
@@ -48,7 +51,7 @@ FIELDS = {
     "jumped_s": [40],
     "newest": [2, 9],
     "newest_made_s": [1.0, math.nan],
-    "proof": [ChainProof(1)],
+    "proof": [ChainProof(1), ChainProof(2)],
     "token": ["its own"],
     "echo_held_s": [9.0, math.nan],
     "fell_back": [True],
@@ -86,7 +89,7 @@ class Bench:
     def _note(self, what, gateway, *_):
         self.effects[what, gateway] += 1
 
-    def _store(self, cell, packs):
+    def _store(self, cell, packs, late=False):
         for pack in packs:
             self.effects.update(
                 (cell, name, each) for name, each in zip(pack.gateways, pack.reports(), strict=True)
@@ -111,7 +114,8 @@ class Bench:
         for each in arrivals:
             clocks.hear(each.gateway, time.time() - monotonic_s() + 1, monotonic_s(), False)
             each.reply = partial(lambda key, *answer: answers.setdefault(key, []).append(answer), id(each))
-        before, ingest._statuses._fell_back_s = ingest.gateway_statuses(), {}
+        statuses = ingest._statuses = ingest._plain._statuses = GatewayStatuses(ingest._routes)
+        statuses.troubled |= {file.roster.gateway for file in self.files[::4]}
         if quick:
             left = set(map(id, ingest._plain.take(arrivals, monotonic_s())))
             arrivals = [each for each in arrivals if id(each) not in left]
@@ -122,7 +126,9 @@ class Bench:
                 ingest.flush()
         steady = {name: clocks._steady[at] for name, at in clocks._places.items()}
         await asyncio.sleep(0)
-        assert ingest.is_idle() and ingest.gateway_statuses() == before
+        assert ingest.is_idle()
+        names = {each.gateway for each in arrivals}
+        said = {s.gateway: replace(s, heard_s=0) for s in ingest.gateway_statuses() if s.gateway in names}
         receipts = [[(status, timeless(body)) for status, body in answers.pop(id(each))] for each in arrivals]
         assert not answers
         return arrivals, (
@@ -130,6 +136,7 @@ class Bench:
             self.effects,
             [steady[each.gateway] for each in arrivals],
             ingest.fallen_back(),
+            said,
         )
 
     async def compared(self, arrivals):
@@ -148,9 +155,7 @@ class Bench:
 
 def timeless(body):
     receipt = msgspec.msgpack.decode(body, type=Receipt)
-    return msgspec.structs.replace(
-        receipt, now_s=0, gateways_s=0, held_s=receipt.held_s // 4, retry_after_s=0
-    )
+    return replace(receipt, now_s=0, gateways_s=0, held_s=receipt.held_s // 4, retry_after_s=0)
 
 
 def arrival(file, batch, **fields):
@@ -162,7 +167,7 @@ def spoiled(bench, file, random):
         name: random.choice(FIELDS[name]) for name in random.sample(list(FIELDS), random.choice([0, 0, 1, 2]))
     }
     batch = bench.batch(file, random.choice([1] * 9 + [-9, 2, 30, 10**6]), **fields)
-    report, replace = batch.reports[0], msgspec.structs.replace
+    report = batch.reports[0]
     match random.randrange(14):
         case 0 | 1 | 2:
             batch = replace(batch, reports=list(mutants(report, random.random(), 1))[-1:])
@@ -187,6 +192,8 @@ def spoiled(bench, file, random):
         case 8:
             batch = replace(batch, newest=2, newest_made_s=random.choice([1.0, 1e10]))
         case 9:
+            batch = replace(batch, guesses=[f"{batch.gateway} of {file.roster.gateway} is in kelvin"])
+        case 10:
             batch = list(mutants(encode(batch), random.random(), 1))[-1]
     return arrival(
         file, batch, waited_s=random.choice([0.0, 0.0, 4.0]), echo_age_s=random.choice([0, 0, 5.0])
@@ -221,18 +228,16 @@ def test_what_it_takes_of_spoiled_batches_fares_the_same_on_the_other_path(bench
     bench.play(story)
 
 
-def test_it_takes_usual_batches_but_not_those_of_a_gateway_with_trouble_an_order_or_a_limit(bench):
+def test_it_takes_usual_batches_even_with_a_backlog_but_not_from_a_gateway_with_an_order_or_a_limit(bench):
     async def story():
         ingest, names = bench.ingest, [file.roster.gateway for file in bench.files]
         taken, _ = await bench.compared([arrival(file, bench.batch(file)) for file in bench.files])
         assert len(taken) == len(names)
-        ingest.take(names[0], encode(bench.batch(bench.files[0], backlog=3)), print)
-        ingest.flush()
-        ingest.orders.order_release(Release(names[1]))
-        ingest._quota.charge_live(names[2:4], 7, [1 << 30, 100])
-        await asyncio.sleep(0)
-        taken, _ = await bench.compared([arrival(file, bench.batch(file)) for file in bench.files])
-        assert [each.gateway for each in taken] == names[3:]
+        ingest.orders.order_release(Release(names[0]))
+        ingest._quota.charge_live(names[1:3], 7, [1 << 30, 100])
+        behind = {"backlog": 3, "notices": ["reports are waiting"], "proof": ChainProof(1)}
+        taken, _ = await bench.compared([arrival(file, bench.batch(file, **behind)) for file in bench.files])
+        assert [each.gateway for each in taken] == names[2:]
 
     bench.play(story)
 

@@ -1,6 +1,6 @@
 """Picks out the batches that need nothing of their own, so that they can be stored and answered together.
 
-A batch is *plain* if it has one sound, live report, a steady and timely clock, and no news. This path only
+A batch is *plain* if it has one sound, live report, and a steady and timely clock. This path only
 accepts. Every other batch is left to `Ingest`'s path for single batches, which words each refusal.
 """
 
@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from vicinal.core.kinds import Kinds
-from vicinal.core.report import TOLERANCE_S, Batch, Outcome, Report
+from vicinal.core.report import TOLERANCE_S, Batch, ChainProof, Outcome, Report
 from vicinal.core.reportcheck import find_faults
 from vicinal.core.timing import Timing
 from vicinal.node.ingest.routing_table import Route
@@ -40,6 +40,12 @@ class _PlainBatch(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     newest: int = 0
     newest_made_s: float = 0.0
     fell_back: bool = False
+    proof: ChainProof | None = None
+    backlog: int = 0
+    withheld: int = 0
+    notices: tuple[str, ...] = ()
+    dropped: tuple[str, ...] = ()
+    guesses: tuple[str, ...] = ()
 
 
 decode_batch = msgspec.msgpack.Decoder(Batch).decode
@@ -62,8 +68,10 @@ class Terms:
     format_max: int
     timing: Timing
     kinds: Kinds
-    watched: tuple[Set[str], Set[str]]
-    """Gateways of which something is asked or kept."""
+    watched: Set[str]
+    """Gateways that have an order, or are near a limit."""
+    troubled: Set[str]
+    """Those whose last status was not quiet."""
     routes: Callable[[Batch, int], RouteOf | None]
     """The routes of a window's reports, if batches with this one's standing need nothing of their own."""
 
@@ -76,6 +84,8 @@ class Convoy(msgspec.Struct, gc=False):
     cells: tuple[str, ...]
     arrivals: list[Arrival]
     pack: Pack
+    news: list[Arrival]
+    """Those that may change their gateways' statuses."""
 
     def submissions(self) -> list[Submission]:
         """For answering them one by one."""
@@ -103,12 +113,8 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
     groups: defaultdict[tuple[int, tuple[str, ...]], list[int]] = defaultdict(list)
     others, taken = list[Arrival](), list[Arrival]()
     bodies, reports, rosters, sent_s = [], [], [], {}
-    now_s, booted_s, format_max, (troubled, limited) = (
-        terms.now_s,
-        terms.booted_s,
-        terms.format_max,
-        terms.watched,
-    )
+    now_s, booted_s, format_max, news = terms.now_s, terms.booted_s, terms.format_max, set()
+    watched, troubled = terms.watched, terms.troubled
     for arrival in arrivals:
         try:
             batch = _decode_plain(arrival.body)
@@ -125,6 +131,7 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
             batch.newest,
             batch.newest_made_s,
             batch.fell_back,
+            batch.proof,
         )
         if (known := standings.get(standing)) is None:
             whole = decode_batch(arrival.body)
@@ -136,8 +143,7 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
             and batch.gateway == gateway
             and -TOLERANCE_S <= now_s - batch.sent_s <= BEHIND_S_MAX
             and not (batch.acknowledged and batch.acknowledged[1] < booted_s)
-            and gateway not in troubled
-            and gateway not in limited
+            and gateway not in watched
             and 1 <= report.format <= format_max
             and len(body) <= len(_encode(report)) + PADDING_BYTES_MAX
             and (route := route_of(gateway))
@@ -146,6 +152,15 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
             continue
         if arrival.is_fresh(batch.echo_held_s):
             sent_s[gateway] = batch.sent_s + arrival.waited_s
+        if (
+            batch.backlog
+            or batch.withheld
+            or batch.notices
+            or batch.dropped
+            or batch.guesses
+            or gateway in troubled
+        ):
+            news.add(len(taken))
         groups[id(known), route.owners].append(len(taken))
         taken.append(arrival)
         bodies.append(body)
@@ -161,5 +176,7 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
             pack = Pack.of(
                 reports[sound[0]].window, [bodies[at] for at in sound], [each.gateway for each in its]
             )
-            convoys.append(Convoy(lead, cells, its, pack))
+            convoys.append(
+                Convoy(lead, cells, its, pack, [taken[at] for at in sound if at in news] if news else [])
+            )
     return Sorted(convoys, others, sent_s)

@@ -53,15 +53,20 @@ class GatewayStatuses:
                 ours = f"a report was refused: {submission.refusal}"
             else:
                 ours = self._routes.trouble(batch) if batch.plan < plan else ""
-            guesses = self._own_guesses(batch, now_s) if batch.guesses else []
-            news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld or guesses
-            if news or batch.gateway in self.troubled:
-                self._keep(batch, ours, guesses, now_s)
+            self._note_news(batch, ours, now_s)
 
-    def note_plain(self, fallen_back: list[str], now_s: float) -> None:
-        """For a round's plain batches, none of which is from a `troubled` gateway."""
+    def note_plain(self, batches: list[Batch], fallen_back: list[str], now_s: float) -> None:
+        """For a round's plain batches. It needs only those with news, or from a `troubled` gateway."""
         self._stalled_s(now_s)
         self._fell_back_s |= dict.fromkeys(fallen_back, now_s)
+        for batch in batches:
+            self._note_news(batch, "", now_s)
+
+    def _note_news(self, batch: Batch, ours: str, now_s: float) -> None:
+        guesses = self._own_guesses(batch, now_s) if batch.guesses else []
+        news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld or guesses
+        if news or batch.gateway in self.troubled:
+            self._keep(batch, ours, guesses, now_s)
 
     def _own_guesses(self, batch: Batch, now_s: float) -> list[str]:
         """Gateways that share their settings all make the same guesses, which would swell every status."""
