@@ -19,6 +19,7 @@ import msgspec
 from vicinal import __version__
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.rpc.compression import BYTES_MIN, compressed, expanded
 from vicinal.rpc.pacer import Key, Pacer
 
 log = logging.getLogger(__name__)
@@ -61,6 +62,7 @@ class RpcConnection(asyncio.Protocol):
         frame_bytes_max: int = FRAME_BYTES_MAX,
         at_once: Callable[[Any], object] = lambda _: None,
         may_pace: bool = False,
+        compresses: Callable[[asyncio.Transport], bool] = lambda _: False,
     ) -> None:
         """`at_once` sees each call first. What it answers costs no task, and None leaves it to `handler`.
 
@@ -69,7 +71,7 @@ class RpcConnection(asyncio.Protocol):
         self._may_pace = may_pace
         self._at_once = at_once
         self._name = name
-        self._decode = incoming.decode
+        self._incoming, self._compresses = incoming, compresses
         self._handler = handler
         self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
@@ -201,6 +203,9 @@ class RpcConnection(asyncio.Protocol):
                 return
             del buffer[:end]
 
+    def _decode(self, payload: bytearray) -> Any:
+        return self._incoming.decode(expanded(payload))
+
     def _receive(self, number: int, kind: int, payload: bytearray) -> None:
         if kind == _Kind.CALL:
             request = self._decode(payload)
@@ -310,6 +315,8 @@ class RpcConnection(asyncio.Protocol):
         if transport.get_write_buffer_size() + (pacer.queued_bytes if pacer else 0) > UNSENT_BYTES_MAX:
             raise Unavailable(f"{self._name} is not reading")
         payload = _encode(message)
+        if len(payload) >= BYTES_MIN and self._compresses(transport):
+            payload = compressed(payload)
         if len(payload) > FRAME_BYTES_MAX:
             raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
         if pacer:

@@ -23,7 +23,7 @@ from vicinal.node.ingest.server import GatewayServer, PassOn, keep_all, listen
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
 from vicinal.node.messages.loading import Load
 from vicinal.node.messages.restarts import RestartRequest
-from vicinal.node.rpc.peers import REQUESTS, SITE, ToCell
+from vicinal.node.rpc.peers import REQUESTS, SITE, ToCell, may_compress
 from vicinal.node.timekeeper import Timekeeper
 from vicinal.replication.acceptance import AskTime
 from vicinal.replication.messages import Done
@@ -79,6 +79,7 @@ class Link:
         on_load: Handler | None = None,
     ) -> None:
         self._on_load = on_load
+        self._compresses: Callable[[asyncio.Transport], bool] = lambda _: False
         self._timekeeper = timekeeper
         self._at_once = at_once
         self._access = access
@@ -91,6 +92,7 @@ class Link:
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
     def listen(self, site: Site, name: str, host: str, pass_on: PassOn = keep_all) -> GatewayServer:
+        self._compresses = partial(may_compress, site)
         port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
             return GatewayServer(
@@ -148,7 +150,12 @@ class Link:
             return self._at_once(routed) if self._access.peer(certificate) else None
 
         answer = partial(self._from_peer, peer, certificate)
-        self._peers[peer] = [*others, RpcConnection(peer, REQUESTS, answer, at_once=at_once, may_pace=True)]
+        self._peers[peer] = [
+            *others,
+            RpcConnection(
+                peer, REQUESTS, answer, at_once=at_once, may_pace=True, compresses=self._compresses
+            ),
+        ]
         return self._peers[peer][-1]
 
     async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:

@@ -9,6 +9,7 @@ import math
 import socket
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -35,6 +36,7 @@ from vicinal.replication.messages import (
 )
 from vicinal.replication.reconfiguration.messages import AskPlan
 from vicinal.replication.store import Value
+from vicinal.rpc import compression
 from vicinal.rpc.connection import RpcConnection
 from vicinal.rpc.pacer import Pacer
 from vicinal.rpc.sockets import open_socket
@@ -131,6 +133,11 @@ def is_bulk(request: AnyRequest, first_live: int) -> bool:
 
 
 _LARGE = Share, Accept, Forward, Halo
+
+
+def may_compress(site: Site, transport: asyncio.Transport) -> bool:
+    """A node that was left on an earlier release must still be able to read that the site has gone on."""
+    return min(site.level, tls.common_level(transport)) >= compression.LEVEL
 
 
 class _Lane(NamedTuple):
@@ -283,7 +290,7 @@ class Mesh:
                 accepted_s = monotonic_s()
                 made.append(
                     await asyncio.get_running_loop().create_connection(
-                        lambda: RpcConnection(peer, _REPLIES),
+                        lambda: RpcConnection(peer, _REPLIES, compresses=partial(may_compress, self._site)),
                         sock=plain,
                         ssl=self._context,
                         server_hostname=peer,

@@ -135,6 +135,13 @@ def require_common_level(transport: asyncio.BaseTransport) -> None:
         )
 
 
+def common_level(transport: asyncio.BaseTransport) -> int:
+    """The newest that both ends of a connection between nodes speak. Zero if there is none."""
+    secure = transport.get_extra_info("ssl_object")
+    protocol = secure and secure.selected_alpn_protocol()
+    return int(protocol.rpartition("-")[2]) if protocol in PEER_PROTOCOLS else 0
+
+
 def serial_of(peercert: dict[str, Any]) -> str:
     """A verified certificate's serial number, as the credentials spell it."""
     return f"{int(peercert['serialNumber'], 16):x}"
