@@ -25,6 +25,7 @@ from tests.chaos.histories import (
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.recording.periods import Outage
+from vicinal.results.rollup import VERSION_BASE
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.messages import webhook_knowledge
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
@@ -226,6 +227,9 @@ def forgets_a_floor(record):
 
 def test_a_floor_passes_only_after_a_restore_of_all_nodes():
     restores_all(record := faultless(), FINAL_S)
+    for asked_s, floors in (CLOSE_S - 1, 0), (FINAL_S, 2_000_000):
+        rows = [each | {"version": VERSION_BASE + 2 + floors} for each in hour(2, 2)]
+        record.add(Ask.SPAN, "n1", asked_s, rows)
     assert not (verdict := record.verdict()).broken and verdict.evidence["raised rows"]
     record.faults.pop()
     assert record.verdict().broken

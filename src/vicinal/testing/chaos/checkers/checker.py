@@ -18,6 +18,7 @@ from vicinal.core.report import Outcome, decode_report
 from vicinal.live import warm
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
+from vicinal.results.rollup import VERSION_BASE
 from vicinal.site import paths
 from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.site import Site
@@ -403,7 +404,8 @@ class _Results:
         """Takes off the floors that restores of all nodes gave, since those lose nothing here."""
         restores = (each for each in self._history.faults if each.kind == "restore-all")
         if ends_s := [each.recovered_s or math.inf for each in restores if each.start_s < read.done_s]:
-            rows["raised"] = (rows["start_s"] < max(ends_s)) * (rows["version"] // SERIAL_GAP * SERIAL_GAP)
+            floors = rows["version"] % VERSION_BASE // SERIAL_GAP * SERIAL_GAP
+            rows["raised"] = np.where(rows["start_s"] < max(ends_s), floors, 0)
             rows["version"] -= rows["raised"]
 
     def _counts(self, sent: Sent) -> bool:
