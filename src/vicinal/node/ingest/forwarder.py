@@ -119,10 +119,13 @@ class Forwarder:
     def _has_sensors(self, gateway: str, cell: str, window: int) -> bool:
         return any(each.id == cell and gateway in each.gateways for each in self._site.due(window).cells)
 
-    def backlog_pause_s(self, cell: str, size: int) -> float:
-        """How long a late report of so many bytes must wait. If not at all, its share of a link is booked."""
-        pause_s = self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
-        return pause_s or self._mesh.book_backlog(self._site.cell(cell).replicas, size)
+    def backlog_pause_s(self, cell: str) -> float:
+        """How long the cell wants late reports to wait. That holds for one turn of the event loop."""
+        return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
+
+    def book_backlog(self, cell: str, size: int) -> float:
+        """How long a late report of so many bytes must wait for a link. If not, its share is booked."""
+        return self._mesh.book_backlog(self._site.cell(cell).replicas, size)
 
     def store(self, cell: str, packs: list[Pack], late: bool = False) -> asyncio.Future[None]:
         """The future, which others share, ends once a majority of the cell's replicas have the reports.

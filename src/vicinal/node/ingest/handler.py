@@ -8,6 +8,8 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
+from collections.abc import Callable
+from functools import cache
 from http import HTTPStatus
 
 import msgspec
@@ -235,6 +237,7 @@ class Ingest:
         """The reports that can be read and routed, and that there is room for."""
         offers, route_of, near_limit = [], self._routes.of, self._quota.near_limit
         live, first = self.admission.first_live(now_s), self.admission.first_accepted(now_s)
+        pause_s = cache(self._forwarder.backlog_pause_s)
         for submission in submissions:
             batch = submission.batch
             if submission.forked:
@@ -251,7 +254,9 @@ class Ingest:
                         self._quota.check(report.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
                     self._check_current(submission, report)
-                    if first <= report.window < live and self._postpones(submission, route, len(body)):
+                    if first <= report.window < live and self._postpones(
+                        submission, route, len(body), pause_s
+                    ):
                         break
                     stored = StoredReport.of(report.window, body)
                     offers.append(_Offer(submission, place, report, route, stored))
@@ -266,9 +271,11 @@ class Ingest:
         if submission.current and self._routes.is_stale(submission.batch, report.window):
             raise Unavailable("the gateway has yet to take up the settings of the report's window")
 
-    def _postpones(self, submission: Submission, route: Route, size: int) -> bool:
+    def _postpones(
+        self, submission: Submission, route: Route, size: int, pause_s: Callable[[str], float]
+    ) -> bool:
         """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""
-        if retry_s := max(self._forwarder.backlog_pause_s(cell, size) for cell in route.owners):
+        if retry_s := max(pause_s(cell) or self._forwarder.book_backlog(cell, size) for cell in route.owners):
             submission.detail = submission.detail or "live windows go first; send the backlog again later"
             submission.retry_s = retry_s
         return bool(retry_s)
@@ -298,7 +305,9 @@ class Ingest:
         for offer in offers:
             for cell in offer.route.owners:
                 by_cell[cell, offer.report.window < first_live].append(offer)
-        self._forwarder.send_halo(_packs_of(offers), first_live)
+        self._forwarder.send_halo(
+            _packs_of([each for each in offers if each.report.window >= first_live]), first_live
+        )
         writes = [self._forwarder.store(cell, _packs_of(its), late) for (cell, late), its in by_cell.items()]
         for ((cell, _), its), write in zip(by_cell.items(), writes, strict=True):
             begun = not (write.done() and write.exception())

@@ -95,8 +95,6 @@ class Routes:
         self._now_s = now_s
         self._routes: dict[int, ListRoutes] = {}
         """By the list's number, in the order of reading."""
-        self._last: tuple[tuple[int, int], Callable[[str], Route | None]] = (0, 0), lambda _: None
-        """The routes of the last window that was asked for, with the number of configurations then."""
         self._loading: set[object] = set()
         self._loaded = Signal()
         self._pursued: TTLCache[object, Route | InputError] = TTLCache(math.inf, PURSUED_S, time.monotonic)
@@ -117,13 +115,13 @@ class Routes:
         Raises `InputError` if it cannot be stored, and `Unavailable` if not now. The answer is then kept for
         the gateway's next try, by which time others' reports may have displaced the lists that it took.
         """
-        if self._last[0] == (report.window, len(self._site.configurations)):
-            route = self._last[1](batch.gateway)
-            if route and route.facts.digest == report.roster:
-                return route
         if hub_of(batch.gateway):
             return self._of_group(batch, report)
-        lists = self._site.due(report.window).listed_in, self._site.newest.number
+        listed_in = self._site.due(report.window).listed_in
+        route = self._routes[listed_in].get(batch.gateway) if listed_in in self._routes else None
+        if route and route.facts.digest == report.roster:
+            return route
+        lists = listed_in, self._site.newest.number
         key = batch.gateway, report.gateway, report.site, report.roster, *lists
         if isinstance(found := self._pursued.get(key), InputError):
             raise found.with_traceback(None)
@@ -158,9 +156,7 @@ class Routes:
         self._loading.discard(key)
 
     def _route(self, batch: Batch, report: Report) -> Route:
-        if self._last[0] != (key := (report.window, len(self._site.configurations))):
-            self._last = key, self._under(self._site.due(report.window)).get
-        route = self._last[1](batch.gateway)
+        route = self.listed(report.window)(batch.gateway)
         if route and route.facts.digest == report.roster:
             return route
         due = self._site.due(report.window)
