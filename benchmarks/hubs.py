@@ -75,7 +75,7 @@ def send(options: argparse.Namespace, port: int, seconds: float) -> int:
     bodies, is_mqtt, version = payloads(options.devices, options.undated), options.by == "mqtt", Version3()
     links = [socket.create_connection(("127.0.0.1", port)) for _ in range(1 if is_mqtt else CONNECTIONS)]
     head = f"POST /v1/readings HTTP/1.1\r\nHost: hub\r\nAuthorization: Bearer {TOKEN}\r\n".encode()
-    head += b"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+    head += b"%bContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
     if is_mqtt:
         links[0].sendall(version.connect("sender", None, None))
         links[0].recv(4)
@@ -93,8 +93,12 @@ def send(options: argparse.Namespace, port: int, seconds: float) -> int:
             links[0].sendall(b"".join([version.publish(n % 65535 + 1, "air/up", each) for n, each in own]))
             read(links[0])
         for n, body in () if is_mqtt else own:
-            read(link := links[n % CONNECTIONS])
-            link.sendall(head % (len(body), body))
+            if options.redial and n >= len(links):
+                answers.extend(links[n % len(links)].recv(4096))
+                links[n % len(links)].close()
+                links[n % len(links)] = socket.create_connection(("127.0.0.1", port))
+            read(link := links[n % len(links)])
+            link.sendall(head % (b"Idempotency-Key: %d\r\n" % n * options.undated, len(body), body))
         time.sleep(0.005)
     time.sleep(2)
     for link in links:
@@ -192,7 +196,8 @@ def main() -> None:
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--by", choices=["mqtt", "http"], default="mqtt")
-    parser.add_argument("--undated", action="store_true")
+    parser.add_argument("--undated", action="store_true", help="Posts then have an Idempotency-Key.")
+    parser.add_argument("--redial", action="store_true", help="Open a connection for each post.")
     parser.add_argument("--wipe", action="store_true", help="Kill the twin halfway, and empty its disk.")
     parser.add_argument("--site", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("--hub", help=argparse.SUPPRESS)

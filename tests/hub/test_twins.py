@@ -293,7 +293,7 @@ def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_
 
     second.session.add = add_late
     senders.run(6)
-    delay_s = 0.9
+    delay_s = 1.6
     senders.run(6)
     fail(world, senders, first, "cut", 6)
     delay_s = 0
