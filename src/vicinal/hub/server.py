@@ -236,7 +236,7 @@ async def serve(owner: Owner, inputs: Inputs, host: str, port: int) -> None:
         tls = RenewingContext(files, partial(load, settings.cert_file, settings.key_file), complain)
     elif settings and not is_loopback(host):
         raise InputError("[http] needs a cert_file, or its token would travel to the hubs in the clear")
-    connections = Connections(CONNECTIONS_MAX)
+    connections = Connections(CONNECTIONS_MAX, spares_select=False)
     caller = partial(_Caller, owner, _endpoints(inputs), connections)
     with contextlib.ExitStack() as stack:
         try:

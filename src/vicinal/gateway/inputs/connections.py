@@ -19,6 +19,7 @@ SELECTABLE_FILES = 1024
 IDLE_S_MIN = 1.0
 """A caller has this long to send its request, however many others call."""
 PAUSE_S = 0.05
+ACCEPTS_AT_ONCE = 64
 
 
 @dataclass(slots=True)
@@ -32,10 +33,11 @@ class Connection:
 class Connections:
     """At the limit it closes the idlest, and first those that have never shown a token."""
 
-    def __init__(self, most: int = CONNECTIONS_MAX) -> None:
+    def __init__(self, most: int = CONNECTIONS_MAX, spares_select: bool = True) -> None:
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._lowest = SELECTABLE_FILES * (files >= 2 * SELECTABLE_FILES)
-        files = files - self._lowest if self._lowest else min(files, SELECTABLE_FILES)
+        self._lowest = SELECTABLE_FILES if spares_select and files >= 2 * SELECTABLE_FILES else 0
+        if spares_select:
+            files = files - self._lowest if self._lowest else min(files, SELECTABLE_FILES)
         self._limit = min(most, max(files - SPARE_FILES, files // 2))
         self._open: dict[int, Connection] = {}
         """By descriptor. Some may have been closed since."""
@@ -70,17 +72,24 @@ class Connections:
         async with Background() as handshakes:
             while True:
                 try:
-                    with (await loop.sock_accept(listener))[0] as low:
-                        accepted = socket.socket(fileno=fcntl.fcntl(low, fcntl.F_DUPFD_CLOEXEC, self._lowest))
+                    handshakes.attempt(begin(self._listed((await loop.sock_accept(listener))[0])))
+                    for _ in range(min(ACCEPTS_AT_ONCE, self._limit - len(self._open))):
+                        handshakes.attempt(begin(self._listed(listener.accept()[0])))
+                except BlockingIOError:
+                    pass
                 except OSError:
                     await asyncio.sleep(PAUSE_S)
-                    continue
-                accepted.setblocking(False)
-                self._open[accepted.fileno()] = Connection(accepted, monotonic_s())
-                handshakes.attempt(begin(accepted))
                 await asyncio.sleep(0)
                 while len(self._open) >= self._limit and not self._make_room():
                     await asyncio.sleep(PAUSE_S)
+
+    def _listed(self, accepted: socket.socket) -> socket.socket:
+        if accepted.fileno() < self._lowest:
+            with accepted as low:
+                accepted = socket.socket(fileno=fcntl.fcntl(low, fcntl.F_DUPFD_CLOEXEC, self._lowest))
+        accepted.setblocking(False)
+        self._open[accepted.fileno()] = Connection(accepted, monotonic_s())
+        return accepted
 
     def _make_room(self) -> bool:
         """Returns whether there is some. A connection that it hangs up takes a moment to close."""
