@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 import signal
+import sys
 import time
 from collections.abc import Callable
 from http import HTTPStatus
@@ -35,6 +36,8 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.input_secrets import make_secrets
 
 REOPEN_S = 2.0
+SWITCH_S = 0.0002
+"""A close gives up the interpreter's lock thousands of times, and must get it back quickly each time."""
 POSTS_WAITING_MAX = 20_000
 SETTLING_S = 10.0
 """After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
@@ -233,6 +236,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, host: str | No
     make_secrets(site_path, paths.HUBS)
     start_logging(name)
     raise_file_limit()
+    sys.setswitchinterval(SWITCH_S)
 
     async def main() -> None:
         hub = Hub(file, inputs, data_dir or paths.hub_data(site_path, name), host)
