@@ -51,6 +51,21 @@ def test_a_hub_that_hears_late_of_an_edit_counts_the_new_device_and_reports_the_
     assert world.means() == {(device, 1): 5 for device in ("d0", "d1", "new")} and not world.losses()
 
 
+def test_a_returning_hub_with_an_old_list_withholds_nothing_that_its_twin_has_dated():
+    old = lists_of(TIMING, (0, [GROUP]))
+    world = World(lists_of(TIMING, (0, [GROUP]), (FIRST, [roster("b", ["new"])])))
+    world.run(4.5)
+    hub, new, world.lists = world.hubs["h1"], world.lists, old
+    hub.kill(wipe=True)
+    world.publish("new", pm25=5)
+    world.run(1)
+    hub.start()
+    world.run(0.1)
+    hub.core.follow(new)
+    world.run(8)
+    assert world.means() == {("new", 2): 5} and not hub.uncounted
+
+
 def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():
     world, answers = world_of(), []
     for payload in (

@@ -44,7 +44,7 @@ def test_every_confirmed_reading_counts_once_while_hubs_fail_in_turn(tmp_path, b
                 else:
                     ending = net.wipe(hub) if fault == "wipe" else net.kill(hub, SIGNALS[fault])
                     assert fault != "stop" or ending == 0
-                    until(lambda: net.ask(*net.hubs, "/safe-to-stop")[0] == 503)
+                    assert net.ask(*net.hubs, "/safe-to-stop")[0] == 503
                     net.start(hub)
                 net.await_twins()
         finally:

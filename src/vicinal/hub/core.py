@@ -97,6 +97,7 @@ class HubCore:
         self._sealed: tuple[list[tuple[str, Frame]], State] = [], self.state
         self._marks = deque([_Mark(-math.inf, log.head, {})])
         """Those of the last `COVER_S`, and the one before."""
+        self._woke = 0
         self._noted_s, self._judged = -math.inf, dict[str, int]()
         self.is_new = not log.head.serial
         """Whether it began with an empty log."""
@@ -124,12 +125,13 @@ class HubCore:
     def note_pause(self, now: Now) -> None:
         """The process has just been held up for long, so what it knows of its twins is old."""
         self.posting.note_pause()
+        self._woke = self.state.rounds + 2
         for twin in self.twins.values():
-            twin.heard_s, twin.awaited_until_s = -math.inf, now.awake_s + FIRST_SILENCE_S
+            twin.heard_s, twin.awaited_until_s, twin.is_owed = -math.inf, now.awake_s + FIRST_SILENCE_S, True
 
     def is_ready(self, now: Now) -> bool:
         """Whether it has the recent readings and claims of every twin that may be running."""
-        return not any(each.is_awaited(now.awake_s) for each in self.twins.values())
+        return not sum(each.is_awaited(now.awake_s) for each in self.twins.values())
 
     def seal(self, now: Now) -> Entry:
         """Ends a round. Call `committed` before the next `seal`."""
@@ -154,6 +156,7 @@ class HubCore:
         reached_s = min([waiting_s, *(each.reached_s(now) for each in streams.values())])
         state = State(
             self.state.head,
+            self.state.rounds + 1,
             reached_s=reached_s if now.is_proved else 0.0,
             spans={name: list(each.ticks.spans)[-8:] for name, each in streams.items()},
             sums={name: each.order.latest() for name, each in streams.items()},
@@ -177,7 +180,7 @@ class HubCore:
         """Returns what to tell the twins, with the entry's own blocks."""
         (frames, state), self.unsynced = self._sealed, None
         for name, frame in frames:
-            self.twins[name].synced(frame)
+            self.twins[name].synced(frame, self.own.name, self._woke)
         copied = {name: twin.on_this_disk() for name, twin in self.twins.items()}
         self.state = msgspec.structs.replace(state, head=head, copied=copied, proved_s=proved_s)
         self._marks.append(_Mark(now.awake_s, head, self._judged))
@@ -201,13 +204,16 @@ class HubCore:
         if (closed := self.agenda.closed) is None or window > closed or closed > present:
             self.agenda.close(min(window, present - 1))
 
-    def lacks_cover(self, now: Now, only_copies: bool = False) -> str:
-        """Why no twin could take over at once, with all that this hub has confirmed. Empty if one could."""
+    def lacks_cover(self, now: Now, only_copies: bool = False, rounds: int = 0) -> str:
+        """Why no twin could take over at once, with all that this hub has confirmed. Empty if one could.
+
+        One that has heard of so many `State.rounds` was running after those, and has their readings.
+        """
         reasons = []
         for name, twin in self.twins.items():
             if not (state := twin.current(now.awake_s)):
                 reasons.append(f"{name} is out of touch")
-            elif twin.is_slow or not twin.has_all_until(self._marks[0].head):
+            elif twin.is_slow or not twin.has_all_until(self._marks[0].head) or twin.copied.rounds < rounds:
                 reasons.append(f"{name} has yet to copy this hub's readings")
             elif state.unfit and not only_copies:
                 reasons.append(f"{name} cannot take over, as {state.unfit}")

@@ -54,6 +54,9 @@ class Unread(msgspec.Struct, array_like=True, tag="unread"):
     need: str = ""
     """The setting that one of them needs. If none does, they name devices that are not listed."""
 
+    is_covered: bool = False
+    """Whether it has no `tick`, but a twin has dated the same messages."""
+
     def brief(self) -> "Brief":
         size = sum(map(len, self.payloads))
         return Brief(

@@ -124,6 +124,7 @@ class Mirror:
                     await self._copy(twin.name, reader, writer)
                 finally:
                     self._calls.discard(writer)
+                    self._core.twins[twin.name].hung_up()
                     writer.transport.abort()
             except _FAILURES as error:
                 cause = "it hung up" if isinstance(error, EOFError) else str(error) or "no answer in time"

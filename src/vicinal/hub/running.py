@@ -14,7 +14,7 @@ from vicinal.hub.filing import Now
 from vicinal.hub.log import Log
 from vicinal.hub.mirror import Mirror
 from vicinal.hub.nodes import Nodes
-from vicinal.hub.twins import Frame
+from vicinal.hub.twins import SILENCE_S, Frame
 from vicinal.hub.upkeep import Upkeep
 from vicinal.hub.uplink import Uplink
 from vicinal.site.hub_file import HubFile
@@ -78,6 +78,15 @@ class Running:
             while not self.core.posting.is_idle and time.monotonic() < until_s:
                 await self._round()
             await asyncio.gather(*(each.leave() for each in self.sessions))
+
+    async def lacks_cover(self) -> str:
+        """A twin may have died a moment ago, so it must show a sign of life from after the question."""
+        rounds, until_s = self.core.state.rounds + 1, time.monotonic() + SILENCE_S
+        while (why := self.core.lacks_cover(self.now(), rounds=rounds)) and time.monotonic() < until_s:
+            if own := self.core.lacks_cover(self.now()):
+                return own
+            await self._rounds.wait(IDLE_ROUND_S)
+        return why
 
     async def _round(self) -> None:
         core, began_s = self.core, time.monotonic()

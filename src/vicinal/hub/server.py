@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import NamedTuple, Protocol, cast
@@ -26,6 +26,7 @@ from vicinal.hub.core import heading
 from vicinal.hub.posting import Post
 from vicinal.site.settings import authority, is_loopback
 
+PAGES = b"/healthz", b"/readyz", b"/safe-to-stop", b"/metrics"
 HEAD_BYTES_MAX = 16 << 10
 PIPELINED_MAX = 256
 CONNECTIONS_MAX = 60_000
@@ -43,8 +44,7 @@ class Owner(Protocol):
     tally: Tally
     notices: Notices
 
-    @property
-    def pages(self) -> Mapping[bytes, Callable[[], tuple[int, str]]]: ...
+    async def page(self, path: bytes) -> tuple[int, str]: ...
 
     def take(self, post: Post) -> None: ...
 
@@ -70,11 +70,18 @@ def _answer(status: int, readings: int, *problems: str) -> bytes:
     return _response(status, _JSON, msgspec.json.encode({"readings": readings, "problems": shown}))
 
 
+def _fitted(response: bytes, method: bytes) -> bytes:
+    """The answer to HEAD has no body."""
+    return b"".join(response.partition(b"\r\n\r\n")[:2]) if method == b"HEAD" else response
+
+
 class _Caller(asyncio.Protocol):
     """One connection. Its answers go out in the order of its requests."""
 
-    def __init__(self, owner: Owner, endpoints: dict[bytes, _Endpoint], connections: Connections) -> None:
-        self._owner, self._endpoints, self._connections = owner, endpoints, connections
+    def __init__(
+        self, owner: Owner, endpoints: dict[bytes, _Endpoint], connections: Connections, tasks: Background
+    ) -> None:
+        self._owner, self._endpoints, self._connections, self._tasks = owner, endpoints, connections, tasks
         self._parser = httptools.HttpRequestParser(self)
         self._answers: deque[list[bytes]] = deque()
         """Each is empty until it is known."""
@@ -126,7 +133,7 @@ class _Caller(asyncio.Protocol):
         self._path, _, self._query = self._url.partition(b"?")
         self._endpoint = endpoint = self._endpoints.get(self._path)
         if not endpoint:
-            if self._path not in self._owner.pages:
+            if self._path not in PAGES:
                 self._refuse(HTTPStatus.NOT_FOUND, "post readings to /v1/readings, if inputs.toml has [http]")
         elif not endpoint.admits(self._headers.get(b"authorization", b""), self._query):
             self._owner.tally.add(
@@ -152,10 +159,9 @@ class _Caller(asyncio.Protocol):
         if self._is_ending:
             return
         if not self._endpoint:
-            status, text = self._owner.pages[self._path]()
-            self._answers.append([self._fitted(_response(status, _TEXT, text.encode(errors="replace")))])
+            self._answers.append(page := list[bytes]())
             self._is_ending = not self._parser.should_keep_alive()
-            self._flush()
+            self._tasks.attempt(self._show(self._path, self._parser.get_method(), page))
             return
         body, source = b"".join(self._body), self._endpoint.source
         try:
@@ -188,16 +194,13 @@ class _Caller(asyncio.Protocol):
     def _refuse(self, status: int, problem: str) -> None:
         if not self._is_ending:
             self._is_ending, self._is_refused = True, True
-            self._answers.append([self._fitted(_answer(status, 0, problem))])
+            self._answers.append([_fitted(_answer(status, 0, problem), self._parser.get_method())])
             self._flush()
 
-    def _fitted(self, response: bytes) -> bytes:
-        """The answer to HEAD has no body."""
-        return (
-            b"".join(response.partition(b"\r\n\r\n")[:2])
-            if self._parser.get_method() == b"HEAD"
-            else response
-        )
+    async def _show(self, path: bytes, method: bytes, answer: list[bytes]) -> None:
+        status, text = await self._owner.page(path)
+        answer.append(_fitted(_response(status, _TEXT, text.encode(errors="replace")), method))
+        self._flush()
 
     def _flush(self) -> None:
         answers, transport = self._answers, self._transport
@@ -237,13 +240,14 @@ async def serve(owner: Owner, inputs: Inputs, host: str, port: int) -> None:
     elif settings and not is_loopback(host):
         raise InputError("[http] needs a cert_file, or its token would travel to the hubs in the clear")
     connections = Connections(CONNECTIONS_MAX, spares_select=False)
-    caller = partial(_Caller, owner, _endpoints(inputs), connections)
+    endpoints = _endpoints(inputs)
     with contextlib.ExitStack() as stack:
         try:
             sockets = listeners(host, port, stack)
         except OSError as error:
             raise InputError(f"cannot serve HTTP on {authority(host, port)}: {error}") from None
         async with Background() as background:
+            caller = partial(_Caller, owner, endpoints, connections, background)
             for listener in sockets:
                 background.spawn(connections.accept(listener, caller, tls))
             await asyncio.Event().wait()

@@ -6,7 +6,7 @@ import re
 import signal
 import sys
 import time
-from collections.abc import Callable
+from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
 
@@ -35,7 +35,7 @@ from vicinal.site import paths
 from vicinal.site.hub_file import HubFile
 from vicinal.site.input_secrets import make_secrets
 
-REOPEN_S = 2.0
+REOPEN_S, ASKING_S = 2.0, 1.5
 SWITCH_S = 0.0002
 """A close gives up the interpreter's lock thousands of times, and must get it back quickly each time."""
 POSTS_WAITING_MAX = 20_000
@@ -59,12 +59,6 @@ class Hub:
         self._stopping, self._began_s = asyncio.Event(), time.monotonic()
         self._fit_s = 0.0
         self._status = Batch(file.name, 0.0, [])
-        self.pages: dict[bytes, Callable[[], tuple[int, str]]] = {
-            b"/healthz": lambda: (HTTPStatus.OK, "ok\n"),
-            b"/readyz": lambda: _probe(self.unready()),
-            b"/safe-to-stop": lambda: _probe(self.unsafe_to_stop()),
-            b"/metrics": lambda: (HTTPStatus.OK, metrics_text(self.tally, self.running, self._status)),
-        }
 
     def stop(self) -> None:
         """Makes `run` answer what it has taken, and return."""
@@ -91,10 +85,21 @@ class Hub:
             return
         async with Background() as tasks:
             tasks.spawn(self._uplink.run())
+            await self._await_newest_lists()
             self._lists = await asyncio.to_thread(self._index_lists)
             tasks.spawn(self._follow_lists())
             tasks.spawn(self._keep_status())
             await self._keep_running()
+
+    async def _await_newest_lists(self) -> None:
+        """A bundle's may be old, and would refuse the devices that have been added since."""
+        until_s = time.monotonic() + ASKING_S
+        while not self._uplink.confirmed[0] and time.monotonic() < until_s:
+            if not self._uplink.ahead.empty():
+                with suppress(Unavailable):
+                    await self._nodes.refresh(self._uplink.ahead.get_nowait())
+                    return
+            await asyncio.sleep(0.02)
 
     def _index_lists(self) -> Lists:
         lists = Lists(self._nodes.lists, self._file.timing)
@@ -173,8 +178,14 @@ class Hub:
             return "it is copying its twins' recent readings"
         return "" if now.is_proved else "its clock is not confirmed"
 
-    def unsafe_to_stop(self) -> str:
-        return self.running.core.lacks_cover(self.running.now()) if self.running else self._closed
+    async def page(self, path: bytes) -> tuple[int, str]:
+        """For one of `server.PAGES`."""
+        if path == b"/metrics":
+            return HTTPStatus.OK, metrics_text(self.tally, self.running, self._status)
+        trouble = self.unready() if path == b"/readyz" else ""
+        if path == b"/safe-to-stop":
+            trouble = await self.running.lacks_cover() if self.running else self._closed
+        return (HTTPStatus.SERVICE_UNAVAILABLE, f"{trouble}\n") if trouble else (HTTPStatus.OK, "ok\n")
 
     def _troubles(self) -> list[str]:
         """What makes the site unhealthy for as long as it lasts."""
@@ -198,7 +209,7 @@ class Hub:
         return troubles + core.streams.unread.needs()
 
     async def _keep_status(self) -> None:
-        saved, told = self.tally.losses.saved(), set[str]()
+        saved, told, clear_s = self.tally.losses.saved(), set[str](), time.monotonic()
         while True:
             self.tally.tell(self.notices)
             troubles, backlog = self._troubles(), self.running.core.agenda.backlog() if self.running else 0
@@ -206,7 +217,8 @@ class Hub:
             for gist in gists.keys() - told:
                 log.warning("%s", gists[gist])
             told = set(gists)
-            if backlog > 1:
+            clear_s = time.monotonic() if backlog <= 1 else clear_s
+            if time.monotonic() > clear_s + SETTLING_S:
                 self.notices.tell("uplink", f"{backlog:,} windows wait in the log: {self._uplink.last_error}")
             else:
                 self.notices.withdraw("uplink")
@@ -224,10 +236,6 @@ class Hub:
             if saved != (losses := self.tally.losses.saved()):
                 await asyncio.to_thread(self._losses.write, saved := losses)
             await asyncio.sleep(0.5)
-
-
-def _probe(trouble: str) -> tuple[int, str]:
-    return (HTTPStatus.SERVICE_UNAVAILABLE, f"{trouble}\n") if trouble else (HTTPStatus.OK, "ok\n")
 
 
 def run(site_path: Path, name: str, data_dir: Path | None = None, host: str | None = None) -> None:

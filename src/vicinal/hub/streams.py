@@ -65,6 +65,7 @@ class _Doubt:
     until_s: float
     loss: str = ""
     held: list[int] = field(default_factory=list)
+    strangers: list[tuple[int, Unread]] = field(default_factory=list)
     dated: Heard | None = None
     """What to file if no senior does."""
 
@@ -252,10 +253,13 @@ class Streams:
             start = stretch.start or stretch.end - SILENT_TICKS
             doubt = _Doubt(stream.input.name, start, stretch.end, now.awake_s + TWIN_WAIT_S, stretch.loss)
             doubt.held = [number for number, item in stretch.items if isinstance(item, Heard)]
-            self._unjudged.difference_update(number for number, _ in stretch.items)
-            if not stretch.is_adrift:
+            unread = [(number, item) for number, item in stretch.items if isinstance(item, Unread)]
+            if stretch.is_adrift:
+                doubt.strangers = [each for each in unread if not each[1].need]
+            else:
                 self._date(stream, stretch, doubt, now)
-            if doubt.held or doubt.loss:
+            self._unjudged -= dict(unread).keys() - dict(doubt.strangers).keys()
+            if doubt.held or doubt.loss or doubt.strangers:
                 self._doubts.append(doubt)
 
     def _date(self, stream: Stream, stretch: Stretch[_Pending], doubt: _Doubt, now: Now) -> None:
@@ -320,6 +324,10 @@ class Streams:
         is_heard = any(twin.covers(doubt.source, *around) for twin in twins) if doubt.loss else is_covered
         if not (is_heard or passed or now.awake_s > doubt.until_s):
             return False
+        for number, item in doubt.strangers:
+            self._unjudged.discard(number)
+            if is_covered and number in self.unread:
+                self.entry.held[number] = encoded(replace(item, is_covered=True))
         if is_covered:
             for number in doubt.held:
                 self.release(number)
@@ -354,10 +362,10 @@ class Streams:
         pairs = zip(outcome.heard.message.tolist(), outcome.heard.key.tolist(), strict=True)
         outcome.heard = outcome.heard.at(np.array([key not in item.taken[at] for at, key in pairs], bool))
         timeless = self._file_dated(outcome, now)
-        if item.tick is None:
-            self.withhold(timeless.timed(round(1000 * item.received_s)))
-        else:
+        if item.tick is not None:
             self._file(timeless.timed(item.tick * TICK_MS), now)
+        elif not item.is_covered:
+            self.withhold(timeless.timed(round(1000 * item.received_s)))
         if item.need:  # A mistyped setting must not use a message up.
             for at in outcome.problems.keys() - set(outcome.heard.message.tolist()):
                 outcome.unsettled.setdefault(at, item.need)

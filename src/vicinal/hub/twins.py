@@ -35,12 +35,15 @@ class Copied(msgspec.Struct, frozen=True, array_like=True):
     run: str = ""
     after: int = 0
     until: int = 0
+    rounds: int = 0
+    """The `State.rounds` that it has heard of."""
 
 
 class State(msgspec.Struct, frozen=True):
     """A hub as of one commit."""
 
     head: Cursor
+    rounds: int = 0
     copied: dict[str, Copied] = {}
     """By the name of each twin."""
     reached_s: float = 0.0
@@ -124,6 +127,8 @@ class Twin:
     """What it has of this hub's log, by a frame that came after all its claims."""
     is_synced: bool = False
     """Whether `frame` came after that."""
+    is_owed: bool = True
+    """Whether this hub has been away, and has yet to learn what the twin heard meanwhile."""
     is_slow: bool = False
     """Whether it has failed to confirm a post in time, and has not caught up since."""
 
@@ -134,16 +139,22 @@ class Twin:
         if frame.has_recent:
             self.copied = frame.state.copied.get(own_name, Copied())
 
-    def synced(self, frame: Frame) -> None:
+    def synced(self, frame: Frame, own_name: str, woke: int) -> None:
+        """Frames from before this hub `woke`, in that round, may have waited in its socket."""
         self.frame, self.cursor, self.is_synced = frame, frame.cursor, True
+        self.is_owed &= not (frame.has_recent and frame.state.copied.get(own_name, Copied()).rounds >= woke)
+
+    def hung_up(self) -> None:
+        self.heard_s = -math.inf
 
     def is_present(self, awake_s: float) -> bool:
         return awake_s < self.awaited_until_s
 
     def is_awaited(self, awake_s: float) -> bool:
-        """Whether it may be running, and have recent readings that this disk lacks."""
+        """Whether it `is_owed` still. A hub that has stayed never waits for one that returns."""
         has_time = awake_s > self.heard_s + SILENCE_S or awake_s < self.called_s + COPYING_S_MAX
-        return self.is_present(awake_s) and has_time and not self.current(awake_s)
+        self.is_owed &= self.is_present(awake_s) and has_time
+        return self.is_owed
 
     def current(self, awake_s: float) -> State | None:
         """Its state, if it is in touch and this disk has all its recent readings."""
@@ -159,7 +170,8 @@ class Twin:
     def on_this_disk(self) -> Copied:
         if not (frame := self.frame):
             return Copied()
-        return Copied(frame.state.head.run, -1 if frame.is_complete else frame.began, frame.state.head.serial)
+        run, serial = frame.state.head
+        return Copied(run, -1 if frame.is_complete else frame.began, serial, frame.state.rounds)
 
     def covers(self, source: str, start: int, end: int) -> bool:
         """Whether it heard and dated all of these ticks' messages, and this disk has the readings."""

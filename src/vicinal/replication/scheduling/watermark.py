@@ -11,6 +11,7 @@ import numpy as np
 
 from vicinal.aio import Signal
 from vicinal.core.arrays import Floats
+from vicinal.core.groups import is_group
 from vicinal.core.timing import Timing
 from vicinal.replication.scheduling.gateway_sets import GatewaySet, Numbering
 
@@ -22,6 +23,8 @@ GRACE_S_FIRST = 2.0
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
 """Added for a gateway whose replica has gone quiet, so that it can try another."""
+HUB_FAILOVER_S = 1.0
+"""Added where hubs report. One may wait for a twin that has just failed, and all its groups are then late."""
 FEW_SHARE, FEW_MIN = 0.03, 2
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
@@ -73,6 +76,7 @@ class Arrivals:
         """By peer: its boot, and how many of its `returns` it has told of. Each close begins a new one."""
         self._returning_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
+        self._has_groups = False
         self._closed = -1
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
@@ -132,6 +136,8 @@ class Arrivals:
             self.expected = (self.expected or everyone) | before
         if back := self.returning | self._returning_elsewhere:
             self.expected = self.expected | back
+        if roster is not self._roster:
+            self._has_groups = any(map(is_group, roster))
         self._roster, self.returning, self._returning_elsewhere = roster, set(), set()
         self._closed, self._returned, self.returns_known = window, [], {}
         self._missing[window] = self.expected - self._heard.get(window, self._nobody)
@@ -177,7 +183,7 @@ class Arrivals:
             slow_s = float(links_s[missing.mask()[: len(links_s)]].max(initial=0.0))
             usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
-        grace_s += FAILOVER_S * failing_over
+        grace_s += FAILOVER_S * failing_over + (HUB_FAILOVER_S if self._has_groups else 0.0)
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
     def _slowest_links(self) -> Floats:
