@@ -70,6 +70,21 @@ An outage counts only whole groups. In a demo that cut 180 adjacent devices with
 
 `observed` is part of a versioned result, and stays the share of all periods. The map shows the share of sensors that are on time, wherever a district has slow ones.
 
+## Under faults
+
+`vicinal chaos --devices`, on three cores that held the devices, the broker, both hubs and all nodes:
+
+| Devices, broker | Faults | Messages | Result |
+|---|---|---|---|
+| 5,000, Mosquitto | 21 | 110,000 | Passed. The worst wait was 4.9 s |
+| 50,000, Mosquitto, beside a test suite | 11 | 952,000 | No verdict: the checker hung. Its record passed the mended checker, but its waits were lost |
+| 50,000, Mosquitto, the same seed | 18 | 951,000 | Passed. The worst wait was 10.0 s, and one window was first published with every device estimated |
+| 3,000, Mosquitto | 3 `restore-all`, 2 `blackout`, 4 `hub-wipe` and 2 recuts | 48,000 | As the second |
+| 5,000, RabbitMQ with `mqtt.prefetch = 5000`, beside live tests | 13, and 2 recuts | 113,000 | Passed. The worst wait was 11.5 s |
+
+The checker tries every choice of windows for a device's readings. It let a refused post count in any later window, so a retired device gave it 2²⁶ choices. It also took two right answers for wrong:
+a refusal after the last window, and a part-filled window of a fast device that had itself left out a reading.
+
 ## Formats
 
 `sensor.community`, `ecowitt` and `wunderground` are spelt out as JSON mappings when `inputs.toml` is read, and a form becomes JSON before it is queued. So the parsers, the hub's templates and a gateway that goes back a level need know nothing of them.

@@ -79,6 +79,8 @@ def test_a_window_may_be_partial_only_where_the_device_left_a_gap_and_only_with_
     assert not broken(sent, [1, NONE, NONE, NONE], partial=[NONE, 3, NONE, NONE])
     assert broken(sent, [1, NONE, NONE, NONE], partial=[NONE, 2, NONE, NONE])
     assert broken(sent, [NONE, 3, NONE, NONE], partial=[1, NONE, NONE, NONE])
+    steady = [dated(time_s, 1) for time_s in range(100, 140, 3)]
+    assert not broken(steady, [1] * 4) and broken(steady, [1, NONE, 1, 1], partial=[NONE, 1, NONE, NONE])
 
 
 def test_a_reading_that_came_in_time_and_was_first_estimated_is_unheard():

@@ -54,7 +54,9 @@ def check(
                     Promise.TAKEN, f"{names[device]} at {each.time_s:.3f}: {each.refusal or 'no answer'}"
                 )
         if not np.isnan(partial := published.partial_means[device]).all():
-            means = np.where(_has_gap(readings, len(means))[:, None] & np.isnan(means), partial, means)
+            means = np.where(
+                _has_gap(own, published.windows, timing)[:, None] & np.isnan(means), partial, means
+            )
         if (at := first_misfit(readings, means)) is not None:
             near = [
                 each
@@ -83,11 +85,15 @@ def unheard_shares(sent: Sequence[Sent], first: Published, timing: Timing) -> li
     return list(shares.tolist())
 
 
-def _has_gap(readings: Sequence[Reading], windows: int) -> Bools:
-    """Where a fast device itself left out a reading, which a hub rightly shows as part of the window."""
-    firsts = np.array([each.first for each in readings if each.first == each.last >= 0], np.intp)
-    counts = np.bincount(firsts, minlength=windows)[:windows]
-    return np.asarray((counts > 1) & (counts < counts.max()))
+def _has_gap(sent: Sequence[Sent], windows: range, timing: Timing) -> Bools:
+    """Where a device itself left out a reading, which a hub rightly shows as part of the window."""
+    times_s, gaps = np.sort([each.time_s for each in sent if each.is_dated]), np.zeros(len(windows), bool)
+    for at, window in enumerate(windows) if len(times_s) > 1 else ():
+        edges_s = timing.start_s(window), timing.close_s(window)
+        own_s = times_s[slice(*times_s.searchsorted(edges_s))]
+        longest_s = np.diff(own_s, prepend=edges_s[0], append=edges_s[1]).max()
+        gaps[at] = len(own_s) > 1 and longest_s > np.median(np.diff(times_s)) + TOLERANCE
+    return gaps
 
 
 def _reading(sent: Sent, windows: range, is_listed: list[bool], timing: Timing) -> Reading:
