@@ -14,7 +14,7 @@ from tests.gateway.test_service import gateway_of
 from vicinal.core.report import Batch
 from vicinal.core.timing import Timing
 from vicinal.gateway import service
-from vicinal.gateway.uplink import datagrams, secrets, udp_exchange
+from vicinal.gateway.uplink import datagrams, secrets, transport_choice, udp_exchange
 from vicinal.gateway.uplink.replica_selection import Router
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.uplink.transport_choice import STANDBY_PATIENCES, TransportChoice, Via
@@ -146,6 +146,24 @@ def test_in_a_large_site_a_block_finds_a_connection_open_even_if_a_probe_meets_i
     uplinks, warm = [], Uplink.warm
     monkeypatch.setattr(Uplink, "warm", lambda uplink: uplinks.append(uplink) or warm(uplink))
     monkeypatch.setattr(TransportChoice, "_may_call", lambda _, mean: mean == STANDBY_PATIENCES)
+    play(story, large=True, dials=True)
+
+
+def test_a_gateway_that_has_found_udp_blocked_starts_on_https_and_later_returns(play, monkeypatch):
+    async def story(centre, ports):
+        ports.drops = bool
+        async with gateway_of(centre):
+            await until(lambda: (kept := secrets.read_secrets(centre.data)) and kept.blocked, 60)
+        monkeypatch.setattr(TransportChoice, "last_resort", lambda *_: None)
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=False, fell_back=True)
+            ports.drops = lambda data: False
+            await until(lambda: not secrets.read_secrets(centre.data).blocked, 60)
+
+    monkeypatch.setattr(transport_choice, "FIRST_RESORT_S", 9.0)
+    monkeypatch.setattr(
+        TransportChoice, "_may_call", lambda _, mean: mean == transport_choice.RETURN_PATIENCES
+    )
     play(story, large=True, dials=True)
 
 

@@ -42,10 +42,12 @@ class Secret(msgspec.Struct, frozen=True):
     """Of the node's certificate, with which it is revoked."""
 
 
-class Secrets(msgspec.Struct, frozen=True):
+class Secrets(msgspec.Struct, frozen=True, omit_defaults=True):
     sender: bytes
     """The Sender ID of the token that they are for."""
     by_node: dict[str, Secret]
+    blocked: bool = False
+    """In a gateway's own copy: whether datagrams reached no node, so that it should start on HTTPS."""
 
 
 def links_to(names: Sequence[str], settings: Settings) -> tuple[Link, ...]:

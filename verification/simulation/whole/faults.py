@@ -28,7 +28,7 @@ LONG_SHARE, FEATURE_SHARE = 0.35, 0.4
 
 def kinds(shape, chance, end_s):
     """An endless order of faults. A storm is left out, since computing takes no time here."""
-    common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage"]
+    common = [kind for kind in catalog.DECK if kind != "storm"] + ["roll", "reimage", *catalog.DATAGRAM_KINDS]
     of_level_1 = list(run.RECUTS * shape.recuts)
     of_level_2 = [
         *run.REPLACEMENTS * 2 * bool(shape.spares),

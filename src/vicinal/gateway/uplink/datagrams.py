@@ -84,13 +84,13 @@ class Datagrams:
 
     def __init__(self, file: GatewayFile, trust: Trust, data_dir: Path | None = None) -> None:
         self._trust, self._data_dir, self._sender = trust, data_dir, sender_id(token_proof(file.token))
-        known = {
-            node: secret
-            for each in (file.secrets, read_secrets(data_dir))
-            if each and each.sender == self._sender and self.enabled
-            for node, secret in each.by_node.items()
-        }
+        given = (file.secrets, read_secrets(data_dir)) if self.enabled else ()
+        own = [each for each in given if each and each.sender == self._sender]
+        known = {node: secret for each in own for node, secret in each.by_node.items()}
         self._paths = [_Path(link, known.get(link.name)) for link in file.links]
+        self._kept_blocked = any(each.blocked for each in own)
+        for path in self._paths if self._kept_blocked else ():
+            path.open, path.strikes = False, 1
         self._closed = False
         self._drop_revoked()
 
@@ -103,8 +103,7 @@ class Datagrams:
     def may_work(self, replica: int) -> bool:
         """Whether it has a secret, and no sign that datagrams would fail if the replica were up."""
         path = self._paths[replica]
-        blocked = path.strikes or (any(each.strikes for each in self._paths) and not self.any_open())
-        return path.secret is not None and not (path.refused or blocked)
+        return path.secret is not None and not (path.refused or path.strikes or self._all_blocked())
 
     def is_blocked(self, replica: int) -> bool:
         return self._paths[replica].strikes > 0
@@ -150,6 +149,8 @@ class Datagrams:
         path = self._paths[replica]
         path.strikes = path.strikes + 1 if seems_up and not path.open else 0
         path.probe_s = time.monotonic() + min(PROBE_S_MIN * 2 ** min(path.strikes, 8), PROBE_S_MAX)
+        if self._all_blocked() != self._kept_blocked:
+            self._keep()
 
     async def take_turn(self, replica: int, patience_s: float) -> bool:
         """Whether `post` can be called, at once. An earlier request has `patience_s` in all to end."""
@@ -213,6 +214,9 @@ class Datagrams:
         self._closed = True
         self.hang_up()
 
+    def _all_blocked(self) -> bool:
+        return any(path.strikes for path in self._paths) and not self.any_open()
+
     def _drop_revoked(self) -> None:
         for path in self._paths if self._trust.revoked else ():
             if path.secret and path.secret.serial in self._trust.revoked:
@@ -222,7 +226,8 @@ class Datagrams:
 
     def _keep(self) -> None:
         by_node = {path.link.name: path.secret for path in self._paths if path.secret}
-        keep_secrets(self._data_dir, Secrets(self._sender, by_node))
+        self._kept_blocked = self._all_blocked()
+        keep_secrets(self._data_dir, Secrets(self._sender, by_node, self._kept_blocked))
 
 
 async def _ask_for_all_blocks(

@@ -291,6 +291,7 @@ STRIKES: dict[str, Strike] = {
     for strike in _COMMON + _OTHERS + _CHANGES + _ROLLS + _HEALING + _ARCHIVE + _DATAGRAMS + grey.STRIKES
 }
 STORE_KINDS = [kind for kind in STRIKES if STRIKES[kind] in _ARCHIVE]
+DATAGRAM_KINDS = [kind for kind in STRIKES if STRIKES[kind] in _DATAGRAMS]
 DECK = (
     [kind for kind in STRIKES if STRIKES[kind] in _COMMON + _OTHERS]
     + ["kill", "pause"] * 2
