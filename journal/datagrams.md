@@ -18,63 +18,74 @@ Prototypes were compared before this was built, as a server's CPU for 50,000 gat
 
 [The manual](../docs/formats.md#reports-as-datagrams) has the profile. aiocoap is the outside client in the tests.
 
-## Decisions
+## The first try, and why it was taken out
+
+da8c7305 resent after the standard's 2 to 3 s, so only a hedge could rescue a lost datagram. The grace therefore got a floor of 0.75 s,
+rising to 3.35 s from 30,000 gateways, which slowed small sites and broke the target for large ones. A gateway took 62 MB. No test failed
+without the fallback, and one failed now and then.
+
+That one, run 60 times, failed 10. In the three that were read, a probe had met the block before a report did. When it timed out, its path was
+closed, and the waiting report dialled the same node instead of using the open standby. At 50,000 gateways that is a storm. It was the product.
+Now a path that is only in doubt is still used, where HTTPS would need a handshake (`takes_datagram`).
+
+## Loss
+
+| Option | Needless packets | Verdict |
+|---|---|---|
+| The standard's 2 to 3 s, and a longer grace | None | The first try |
+| A fixed 0.3 s | 4.7 datagrams a report, in the prototype | Feeds overload |
+| The node asks those that are missing to resend | None | Not built. It needs a NAT's mapping to outlast a window, and does nothing in a failover |
+| An empty acknowledgement, and the receipt apart | One for each slow report | Not built. The node would have to resend too |
+| **Twice the gateway's mean wait for a receipt** | 1 in 200, in one steady run of 6,000 | Built |
+
+All gateways join the queue at once, so the last waits about twice the mean. A copy sent then is rarely needless, and arrives with the last of the
+others, inside the grace that nodes learn anyway. The pauses then double, which is the congestion control that RFC 7252, 4.8.1, asks for.
+
+## A block
+
+Silence may be a dead node or a blocked port, so the hedge goes to the second replica over HTTPS, which serves for both. A node cannot tell a block from
+a power cut. So both ends work out the same time (`core/hedging.py`): 0.25 s in a small site, 1.5 s at 50,000 gateways, and more if receipts are slow. Nodes wait
+for that and 0.2 s, but only in a window that lacks over 0.1% of the expected gateways. In a small site that is the old least grace.
+
+The simulation shows that each half is needed. With `block-datagrams`, no sensor goes unheard. With either of the mutants `hedges-go-as-datagrams-too` and
+`nodes-do-not-wait-for-hedges`, all of one window's do. `Shape(large=True)` gives its six gateways the timers and thrift of 50,000.
+
+The hedge needs an open connection, which costs a node 30 kB and a handshake for each gateway. So a large site opens them at 55 a second. Until then a block
+costs a few windows, which come late. A gateway that has found UDP blocked remembers that through a restart.
+
+## Handshakes that were left
+
+| Where | Change |
+|---|---|
+| A first start needed up to three for each gateway, for the secrets | From 5,000 gateways a node, `init` writes them into the gateways' files |
+| Each start and each edit sends every gateway its schedule, of 1,812 bytes. That was too long, so all would have dialled | Long receipts are compressed, to 826 bytes, and come in blocks if need be. Blocks alone took eight round trips, as the first batch is short. It is now padded |
+| At the end of a rotation's overlap, all dropped that node's secret at once | Answers under an old key ask for renewal, and gateways fetch at 400 a second |
+| Nodes that stall look like a block, so all would dial | 4% dial after one silent race, and four times as many after each more |
+| Probes of a node that has restarted, each with a challenge | 3,300 a second for three nodes |
+
+## Other decisions
 
 **The request for a secret carries the token, not the Sender ID.** During a rotation a gateway has two tokens, and Sender IDs are
 plain on the wire. The holder of the old token could otherwise have asked for the new one's secret.
 
-**One HTTPS connection stays open.** The first design closed them all. But a blocked port must not cost even one window, and a large
-site cannot shake hands with all its gateways within one. So the hedge goes to the second replica over an open connection, which
-serves both for a dead node and for a blocked port. A lost one is opened again at a time drawn over up to four minutes. Sites of up to
-2,500 gateways a node keep both connections, as before. The cost is that nodes still hold a connection for each gateway.
-
-**A hedge that wins over HTTPS puts every path in doubt.** Marking only the silent one would have made the next two windows each wait for
-a hedge, the second with no connection open. Paths in doubt are probed with empty batches, so if only a node was dead, the others are back
-in use within seconds.
-
-**The grace covers a hedge.** TCP resends after 0.2 s, but a datagram's first resend comes after 2 s, so a lost one is rescued only by
-the hedge. A node that takes datagrams therefore waits for a missing gateway for at least the hedge and 0.35 s: 0.75 s up to 4,000
-gateways, where the least was 0.45 s, and 3.35 s from 30,000. A window in which an expected gateway is really gone pays that. The hedge
-is `Receipt.patience_s`, so lowering that lowers both.
+**An old key's secrets end with its certificate.** In the first try a node took them until it restarted. Whoever had stolen that key, with the
+tokens' proofs beside it, could have sent reports as any gateway.
 
 **Sockets are emptied into a queue before anything is decrypted.** At Linux's old default limit, 48 sockets hold fewer reports than a node
-of a large site gets at a close. `Ingest.take_round` takes each round's decrypted batches.
+of a large site gets at a close.
 
-**The file of secrets is not synced.** It is a cache with a checksum, and HTTPS replaces it.
+**A gateway takes AES-CCM from the OpenSSL that `ssl` has loaded,** through `ctypes`. `cryptography` has a second copy, of 8 MB. A gateway
+of 50 sensors now has 53.0 MB resident with datagrams, where it had 61.8 (one run each). Nodes keep `cryptography`, which is quicker.
 
 ## Measured
 
-`vicinal bench --light --fault reconnect --gateways 3000 --sensors-per-gateway 8 --minutes 1 --cores 1 --reads 10 --history 6`, once with each
-transport. Nodes and load shared three cores of a busy machine, so this shows that it works, and not what it gains.
-
-| | Datagrams | HTTPS |
-|---|---|---|
-| The storm's window: its wait | 1.02 s | 5.11 s |
-| Its last receipt | 0.61 s | 3.03 s |
-| The median wait | 0.88 s | 0.57 s |
-| Intake, in core-seconds a window | 2.08 | 1.75 |
-| Live sensors unheard | None | None |
-
-The storm is gone, but the other windows were slower, and no CPU was saved. The machine was busier during the first run, and how much of the
-difference that explains is not known. The prototype too saved no CPU by datagrams alone.
-
-A gateway of 50 sensors has 61.8 MB resident with datagrams, and 53.4 MB without (one run each). Of the difference, 1.7 MB is its own, and the
-rest is pages of the `cryptography` library's file. It is loaded only once a node has given a secret.
+MEASURED
 
 ## Not done
 
-- No storm at 50,000 gateways, no packet loss under load, and no real network or NAT.
-- When a node's old certificate ends, its gateways all fetch new secrets, paced only as standbys were.
-- A receipt that is too long, such as one with a large schedule, is fetched from the same node over HTTPS. In a large site that may take a handshake.
-- The simulation and the chaos proxies send no ICMP, so to datagrams a dead node looks paused there.
-
-## Why it is not in the product yet
-
-da8c7305 and 34fdb524 landed and were taken out again within the hour. Reverting that revert brings them back. These must be settled first:
-
-1. `test_in_a_large_site_a_restart_needs_no_handshake_and_a_block_finds_a_connection_open` failed 2 of 13 runs on crowded cores. In the one that was traced, no report reached the standby within 25 s of UDP being blocked. That may be the product.
-2. Nothing shows that blocked UDP never has a window estimated: the simulation's test passes with the HTTPS hedge removed.
-3. The grace gained a floor of 0.75 s, rising to 3.35 s from 30,000 gateways. That makes 800 gateways slower, and breaks the target for the worst wait at 50,000.
-4. A gateway takes 62 MB. The test of its 55 MB does not notice, as its stand-in offers no datagrams.
-5. Nobody else has reviewed the profile, and the new tests were not seen to fail.
-6. `test_metrics_hold_all_that_the_example_rules_and_the_manual_use` failed with it, as did four cases of `test_every_confirmed_reading_counts_once_or_is_kept_by_name`, whose stand-in for the link lacks `is_open`. The rest of the suite passed at 24a77514, but for one test of bounds.
+- No real network or NAT, but for [the national runs](where-the-time-goes.md). The bench counts the link's bytes over TCP only.
+- In a large site, a block that strikes under 0.1% of a cell's gateways, or ones on a slow link, makes one of their windows late.
+- `ranked_selector.py` stays. It lets HTTPS finish one cell while another is read, and its loss could not be measured on four cores. Datagrams are not ranked,
+  which might save half a build.
+- A forged datagram with a Sender ID that was seen on the wire costs a node about 50 µs. A flood would push gateways to HTTPS.
+- The simulation and the chaos proxies send no ICMP, so to datagrams a dead node looks paused there. Linux limits ICMP too, except on loopback.
