@@ -79,7 +79,7 @@ of 50 sensors now has 53.0 MB resident with datagrams, where it had 61.8 (one ru
 
 ## Measured
 
-MEASURED
+See below.
 
 ## Not done
 

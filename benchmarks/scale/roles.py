@@ -153,6 +153,7 @@ def gateways(
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
     with MeasuredCity(site, start, data) as live:
         live.https = transport == Transport.HTTPS
+        live.story = msgspec.structs.replace(live.story, https=live.https)
         own = live.gateways[share::of]
         if not own or not 0 <= share < of:
             raise InputError(f"share {share} of {of} holds none of the {len(live.gateways)} gateways")

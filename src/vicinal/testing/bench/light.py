@@ -15,6 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
+from importlib import import_module
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any
@@ -199,6 +200,7 @@ def run(site: str, story: Story, folder: str, data: dict[str, str], name: str) -
     """Plays the story for the gateways in `data`, which has each one's folder. It runs until it is killed."""
     start_logging(name, logging.WARNING)
     Datagrams.enabled = not story.https
+    import_module("cryptography")  # Its cipher is then used, which is quicker. See `site.auth.ccm`.
 
     async def play() -> None:
         async with asyncio.TaskGroup() as tasks:
