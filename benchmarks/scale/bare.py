@@ -340,7 +340,7 @@ class DatagramFleet(Fleet):
                 if answer.code == coap.UNAUTHORIZED or answer.next_block:
                     self.post(line, answer.next_block)
                 else:
-                    self.settle(line, line.blocks)
+                    self.settle(line, coap.expanded(line.blocks))
 
     def hang_up(self, gateway: StandIn) -> None:
         """A context outlasts the network."""

@@ -169,7 +169,7 @@ def test_a_holder_of_the_secret_cannot_break_the_node_with_what_it_seals(monkeyp
         oscore.Context, "seal_request", lambda c, piv, plain: seal(c, piv, spoiled(plain, draw))
     )
     answers = [pair.post(b"report") for _ in range(5000)]
-    assert {each and each.code for each in answers} == {None, CHANGED, coap.BAD_OPTION}
+    assert {each and each.code for each in answers} - {USE_HTTPS} == {None, CHANGED, coap.BAD_OPTION}
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -13,8 +13,8 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.test_service import gateway_of
 from vicinal.core.report import Batch
 from vicinal.core.timing import Timing
-from vicinal.gateway import service
-from vicinal.gateway.uplink import datagrams, secrets, transport_choice, udp_exchange
+from vicinal.gateway import control, service
+from vicinal.gateway.uplink import datagrams, secrets, sender, transport_choice, udp_exchange
 from vicinal.gateway.uplink.replica_selection import Router
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.uplink.transport_choice import STANDBY_PATIENCES, TransportChoice, Via
@@ -165,6 +165,36 @@ def test_a_gateway_that_has_found_udp_blocked_starts_on_https_and_later_returns(
         TransportChoice, "_may_call", lambda _, mean: mean == transport_choice.RETURN_PATIENCES
     )
     play(story, large=True, dials=True)
+
+
+def test_in_a_large_site_silence_brings_few_copies_and_then_none(play, monkeypatch):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            for _ in range(8):
+                await ports.next_report(by_datagram=True)
+            sent = []
+            ports.drops = lambda data: sent.append(data) or True
+            await until(lambda: len(set(sent)) >= 6, 60)
+        assert len(set(sent)) < len(sent) <= len(set(sent)) + 3 and ports.connections() == [0, 0, 0]
+
+    monkeypatch.setattr(transport_choice, "FIRST_RESORT_S", 0.0)
+    play(story, large=True)
+
+
+def test_in_a_large_site_a_short_backlog_needs_no_handshake(play, monkeypatch):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+            first = max(centre.windows())
+            control.hold(centre.data)
+            await until(lambda: max(centre.fed) > first + 14)
+            control.resume(centre.data)
+            await until(lambda: centre.windows() >= set(range(first, first + 14)), 60)
+        assert ports.connections() == [0, 0, 0]
+
+    monkeypatch.setattr(transport_choice, "FIRST_RESORT_S", 0.0)
+    monkeypatch.setattr(sender, "LIVE_S", 2.0)
+    play(story, large=True)
 
 
 def test_after_a_rotation_the_new_secret_is_fetched_before_the_old_one_ends(play):

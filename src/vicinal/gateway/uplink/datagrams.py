@@ -5,7 +5,7 @@ A path is *open* if its last datagram was answered. Any other is probed with emp
 
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -19,7 +19,7 @@ from vicinal.gateway.uplink.oscore_client import Answer
 from vicinal.gateway.uplink.receipts import REVOKED, read_receipt, trouble
 from vicinal.gateway.uplink.secrets import keep_secrets, read_secrets
 from vicinal.gateway.uplink.trust import Trust
-from vicinal.gateway.uplink.udp_exchange import Exchanger
+from vicinal.gateway.uplink.udp_exchange import Exchanger, Resending
 from vicinal.site.auth.bearer import sender_id, token_proof
 from vicinal.site.gateway_file import GatewayFile, Link, Secret, Secrets
 
@@ -163,10 +163,11 @@ class Datagrams:
             await path.freed.wait(left_s + 0.001)
         return False
 
-    async def post(self, replica: int, batch: Batch, gaps_s: Callable[[], Iterator[float]]) -> Receipt:
+    async def post(self, replica: int, batch: Batch, resending: Callable[[], Resending]) -> Receipt:
         """Raises `Challenged`, `UseHttps`, or else `Unavailable` unless a receipt for the batch comes."""
         path, now_s = self._paths[replica], time.monotonic()
-        secret, held_s = path.secret, min(now_s - path.answered_s, 1e9)
+        secret = path.secret
+        held_s = min(now_s - path.exchanger.echo_s, 1e9) if path.exchanger else 1e9
         padding = b"" if batch.reports or batch.schedule else _PADDING
         body = _encode(replace(batch, revoked=self._trust.digest, echo_held_s=held_s, padding=padding))
         if len(body) > coap.BODY_BYTES_MAX or not secret:
@@ -174,7 +175,7 @@ class Datagrams:
         exchanger = path.exchanger = path.exchanger or Exchanger(path.link, secret.value, self._sender)
         path.began_s = now_s
         try:
-            answer = await _ask_for_all_blocks(exchanger, body, gaps_s)
+            answer = await _ask_for_all_blocks(exchanger, body, resending)
         except OSError as error:
             if path.secret is not secret:
                 raise UseHttps from None
@@ -231,12 +232,12 @@ class Datagrams:
 
 
 async def _ask_for_all_blocks(
-    exchanger: Exchanger, body: bytes, gaps_s: Callable[[], Iterator[float]]
+    exchanger: Exchanger, body: bytes, resending: Callable[[], Resending]
 ) -> Answer:
     """A long answer comes in blocks (RFC 7959). Each request has the body again, which pays for a block."""
-    answer, earlier = await exchanger.ask(body, gaps_s()), b""
+    answer, earlier = await exchanger.ask(body, resending()), b""
     while answer.next_block:
         if len(earlier := earlier + answer.body) >= coap.BLOCKS_BYTES_MAX:
             return answer._replace(code=coap.USE_HTTPS)
-        answer = await exchanger.ask(body, gaps_s(), answer.next_block)
+        answer = await exchanger.ask(body, resending(), answer.next_block)
     return answer._replace(body=earlier + answer.body) if earlier else answer

@@ -97,7 +97,7 @@ class Router:
         )
 
     def datagram_hedge_s(self) -> float:
-        return min(self.hedge_s(), datagram_hedge_s(self.patience_s, self._usual_s()))
+        return min(self.hedge_s(), datagram_hedge_s(self.patience_s, self._usual_s(self.patience_s / 10)))
 
     def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
         """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).
@@ -108,15 +108,17 @@ class Router:
         first_s = gap_s = ACK_TIMEOUT_S * (1 + (ACK_RANDOM_FACTOR - 1) * chance)
         if known and self._link_s < math.inf:
             link_s = min(RESEND_S_MIN + 1.5 * self._link_s, first_s)
-            first_s = max(link_s, self.patience_s / 10, 2 * self._usual_s()) * (1 + chance / 8)
+            first_s = max(link_s, self.patience_s / 10, 2 * self._usual_s(self.patience_s / 4)) * (
+                1 + chance / 8
+            )
             gap_s = max(first_s / 2, link_s) / 2
         yield first_s
         while True:
             yield (gap_s := 2 * gap_s)
 
-    def _usual_s(self) -> float:
-        """The mean wait for a receipt. A gateway's first few say little, so it begins with a long one."""
-        waits_s = [self.patience_s / 4, *self._waits_s][-WAITS:]
+    def _usual_s(self, guess_s: float) -> float:
+        """The mean wait for a receipt. A gateway's first few say little, so it begins with a guess."""
+        waits_s = [guess_s, *self._waits_s][-WAITS:]
         return sum(waits_s) / len(waits_s)
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:

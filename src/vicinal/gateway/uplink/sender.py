@@ -40,7 +40,9 @@ from vicinal.gateway.uplink.replica_selection import (
     retry_s,
     until_quiet_s,
 )
+from vicinal.gateway.uplink.send_budget import Need
 from vicinal.gateway.uplink.transport_choice import TransportChoice, Via
+from vicinal.gateway.uplink.udp_exchange import Resending
 
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
@@ -150,7 +152,9 @@ class Uplink:
                 await asyncio.sleep(HOLD_POLL_S)
             elif core.clock_check.verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain() if core.clock_check.verified else self._race([])):
+            elif (pause_s := self._budget_pause_s()) > 0:
+                await self._recovered.wait(pause_s)
+            elif await (self._drain() if core.clock_check.verified else self._race([], Need.RETRY)):
                 failures = 0
             else:
                 failures += 1
@@ -162,6 +166,12 @@ class Uplink:
 
     def until_quiet_s(self) -> float:
         return until_quiet_s(time.time(), self._core.timing, self._random.random(), self.router.patience_s)
+
+    def _budget_pause_s(self) -> float:
+        """Until a request other than a new report may go."""
+        choice = self._choice
+        wait_s = choice.budget.wait_s(Need.RETRY) if choice.takes_datagram(choice.order()[0]) else 0.0
+        return wait_s and wait_s * (0.7 + 0.6 * self._random.random()) + 0.01
 
     def _backlog_pause_s(self) -> float:
         return max(self.until_quiet_s(), self._not_before_s - time.monotonic())
@@ -179,7 +189,9 @@ class Uplink:
             return True
         order, started_s = self.router.order_for_backlog(), time.monotonic()
         stored = self._core.counters["stored"]
-        settled = await self._offer(order[backlog.turn % len(order)], entries, urgent=False)
+        replica, sizes = order[backlog.turn % len(order)], [len(entry.report) for entry in entries]
+        entries = entries[: self._choice.backlog_count(replica, sizes, self._core.spool.backlog())]
+        settled = await self._offer(replica, entries, urgent=False)
         slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
         if settled:
             backlog.settled([entry.key for entry in entries])
@@ -207,7 +219,9 @@ class Uplink:
                 elif failures and self._live_failed and not self._is_newest(entry):
                     # The newest finds out when the nodes are back. With short windows, many are live.
                     await self._recovered.wait(RETRY_S_MAX)
-                elif await self._race([entry]):
+                elif failures and (pause_s := self._budget_pause_s()) > 0:
+                    await self._recovered.wait(pause_s)
+                elif await self._race([entry], Need.RETRY if failures else Need.NEW_REPORT):
                     return
                 else:
                     failures, self._live_failed = failures + 1, True
@@ -243,13 +257,14 @@ class Uplink:
         while due and time.monotonic() < until_s:
             sizes = accumulate(len(entry.report) for entry in due[:count])
             fitting = max(sum(size <= REPORT_BYTES_MAX for size in sizes), 1)
+            fitting = self._choice.backlog_count(replica, [len(each.report) for each in due[:fitting]], 0)
             if not await self._offer(replica, due[:fitting], urgent=False):
                 break
             due, count = due[fitting:], min(2 * count, BATCH_REPORTS_MAX)
         self._recent = set()
         self.wake()
 
-    async def _race(self, entries: list[Entry]) -> bool:
+    async def _race(self, entries: list[Entry], need: Need) -> bool:
         """A hedged request. The losers run on, because cancelling one would close its connection.
 
         Silence may mean that datagrams are blocked, so a hedge takes HTTPS where that costs little. If no
@@ -263,19 +278,19 @@ class Uplink:
         async def hedge(replica: int) -> int | None:
             if (via := choice.for_hedge(replica, unanswered)) is Via.HTTPS:
                 by_https.append(replica)
-            return await attempt(replica, via)
+            return await attempt(replica, via, Need.RETRY if choice.silences else Need.HEDGE)
 
         async def last_resort() -> int | None:
             replica = choice.last_resort(order, by_https, began_s)
             return None if replica is None else await attempt(replica, Via.HTTPS)
 
-        async def attempt(replica: int, via: Via) -> int | None:
+        async def attempt(replica: int, via: Via, need: Need = need) -> int | None:
             large = {(replica, entry.key) for entry in entries if len(entry.report) >= LARGE_BYTES}
             if large & self._uploading:
                 return None
             unanswered.append(replica)
             self._uploading |= large
-            settled = await self._offer(replica, entries, urgent=True, via=via)
+            settled = await self._offer(replica, entries, urgent=True, via=via, need=need)
             self._uploading -= large
             unanswered.remove(replica)
             return replica if settled else None
@@ -298,22 +313,22 @@ class Uplink:
         return True
 
     async def _offer(
-        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
+        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST, need: Need = Need.RETRY
     ) -> bool | None:
         """As `_ask`, but after a long silence the clock is judged first, if the replica will do that."""
         clock = self._core.clock
         if entries and self._is_returning():
-            if await self._ask(replica, [], False, via) is None and replica not in self._turning_away:
+            if await self._ask(replica, [], False, via, need) is None and replica not in self._turning_away:
                 return None
             if clock.doubted or self._core.clock is not clock:
                 return False
-        return await self._ask(replica, entries, urgent, via)
+        return await self._ask(replica, entries, urgent, via, need)
 
     def _is_returning(self) -> bool:
         return self._returning or self._core.clock.unjudged_s() > UNJUDGED_S_MAX
 
     async def _ask(
-        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST
+        self, replica: int, entries: list[Entry], urgent: bool, via: Via = Via.BEST, need: Need = Need.RETRY
     ) -> bool | None:
         """One request. Whether the replica agreed with our clock and settled every report, if it answered."""
         core, router, link = self._core, self.router, self.link
@@ -323,7 +338,7 @@ class Uplink:
         asked_s, relied_on = time.monotonic(), self._choice.takes_datagram(replica)
         self._turning_away.discard(replica)
         try:
-            if not (exchange := await self._exchange(link, replica, entries, urgent, via)):
+            if not (exchange := await self._exchange(link, replica, entries, urgent, via, need)):
                 return False
         except Unavailable as error:
             # Silence on a path in doubt, or from a replica that has answered since, says nothing of it.
@@ -355,6 +370,7 @@ class Uplink:
         )
         if settled:
             self._live.difference_update(entry.key for entry in entries)
+            self._choice.budget.earn(now_s - started_s)
         if receipt.retry_after_s > 0:
             self._hold_back(receipt.retry_after_s, backlog=not urgent, connections=settled)
         if urgent and settled:
@@ -372,43 +388,51 @@ class Uplink:
             self._turning_away.add(replica)
 
     async def _exchange(
-        self, link: Link, replica: int, entries: list[Entry], urgent: bool, via: Via
+        self, link: Link, replica: int, entries: list[Entry], urgent: bool, via: Via, need: Need
     ) -> tuple[_Sent, Receipt] | None:
         """None if nothing may be sent. Each try has a batch of its own, so that its time is fresh."""
-        choice, datagrams = self._choice, link.datagrams
+        choice = self._choice
         if via is Via.DATAGRAM or (via is Via.BEST and choice.takes_datagram(replica)):
             try:
-                return await self._by_datagram(link, replica, entries, urgent)
+                return await self._by_datagram(link, replica, entries, urgent, need)
             except TooLong:
                 choice.too_long_s = time.monotonic() if urgent else choice.too_long_s
             except UseHttps:
                 if via is Via.DATAGRAM or (urgent and choice.prefers_another(replica)):
-                    return None
-                if datagrams.is_waiting(replica) and not choice.is_cheap(replica):
                     return None
         await link.connect(replica, self.router.patience_s)
         sent = self._prepare(entries, urgent)
         return (sent, await link.post(replica, sent.batch)) if sent else None
 
     async def _by_datagram(
-        self, link: Link, replica: int, entries: list[Entry], urgent: bool
+        self, link: Link, replica: int, entries: list[Entry], urgent: bool, need: Need
     ) -> tuple[_Sent, Receipt] | None:
         """Raises `UseHttps`."""
         router, datagrams, was_open = self.router, link.datagrams, link.datagrams.is_open(replica)
         if sum(len(entry.report) for entry in entries) > coap.BODY_BYTES_MAX:
             raise TooLong
-        gaps_s = partial(router.resend_gaps_s, self._random.random(), known=bool(entries) or was_open)
-        for _ in range(1 + CHALLENGES_MAX):
+        budget, known = self._choice.budget, bool(entries) or was_open
+
+        def resending() -> Resending:
+            return Resending(
+                router.resend_gaps_s(self._random.random(), known), lambda: budget.spend(Need.COPY)
+            )
+
+        for challenges in range(1 + CHALLENGES_MAX):
             has_turn = await datagrams.take_turn(replica, max(router.hedge_s(), 2 * router.patience_s))
             if not has_turn or (was_open and not self._choice.takes_datagram(replica)):
                 break
             if not (sent := self._prepare(entries, urgent)) or (entries and not sent.entries):
                 return None
+            if not challenges and not budget.spend(need):
+                return None
             with suppress(Challenged):
-                receipt = await datagrams.post(replica, sent.batch, gaps_s)
+                receipt = await datagrams.post(replica, sent.batch, resending)
                 if time.monotonic() - sent.started_s > HEDGE_S_MAX and not self._choice.is_small():
                     link.spare(SLOW_SPARE_S)
                 return sent, receipt
+        if self._choice.takes_datagram(replica) and not self._choice.is_cheap(replica):
+            return None
         raise UseHttps
 
     def _prepare(self, entries: list[Entry], urgent: bool) -> _Sent | None:

@@ -10,16 +10,22 @@ import math
 import time
 from collections.abc import Callable
 from enum import Enum, auto
+from itertools import accumulate
 
 from vicinal.core.hedging import HEDGE_S_MIN
 from vicinal.gateway.uplink.http import Link
 from vicinal.gateway.uplink.replica_selection import STANDBY_S, Router
+from vicinal.gateway.uplink.send_budget import Need, SendBudget
 
 RETURN_PATIENCES, SECRET_PATIENCES, STANDBY_PATIENCES = 3, 24, 180
 """Mean waits, in multiples of `Receipt.patience_s`. Three nodes then get 3,300, 400 or 55 calls a second."""
 ASKED_EVERY_S = 5.0
-FIRST_RESORT_S = 0.2
-"""Divided by `Receipt.patience_s`, the chance of dialling after one silent race. Each more quadruples it."""
+FIRST_RESORT_S, RESORT_SILENCES = 0.1, 6
+"""The first, divided by `Receipt.patience_s`, is the chance of dialling after a silent race. Each so many
+silent races add as much again."""
+SILENCES_A_REPLICA = 3
+REPORTS_BYTES_MAX, BACKLOG_BY_DATAGRAM = 760, 100
+"""What fits in a datagram beside a batch's other fields, and how many late reports are worth no handshake."""
 LONG_MEMORY_S = 900.0
 
 
@@ -38,6 +44,7 @@ class TransportChoice:
         """When a live batch or its receipt was last too long for datagrams."""
         self.silences = 0
         """The races in a row in which no datagram had an answer."""
+        self.budget = SendBudget(lambda: router.patience_s)
 
     def is_cheap(self, replica: int) -> bool:
         """Whether HTTPS needs no handshake, or the nodes have so few gateways that all may make one."""
@@ -51,6 +58,9 @@ class TransportChoice:
     def order(self) -> list[int]:
         """A replica that needs a costly handshake goes after one that takes datagrams."""
         router, order = self._router, self._router.order()
+        if router.is_down(order[0]) and not self.is_cheap(order[0]):  # The budget may allow only one try.
+            turn = self.silences // SILENCES_A_REPLICA % len(order)
+            order = order[turn:] + order[:turn]
         if self.takes_datagram(order[0]) or self.is_cheap(order[0]):
             return order
         return sorted(order, key=lambda each: router.is_down(each) or not self.takes_datagram(each))
@@ -67,16 +77,24 @@ class TransportChoice:
     def last_resort(self, order: list[int], by_https: list[int], began_s: float) -> int | None:
         """The replica to try over HTTPS at the end of a race, unless the first one's datagram got through.
 
-        All gateways meet silence at once if the nodes have stalled, so at first only a few dial.
+        All gateways meet silence at once if the nodes have stalled, so only a few dial.
         """
         datagrams = self._datagrams
         if datagrams.answered_s(order[0]) > began_s and not datagrams.is_waiting(order[0]):
             return None
         replica = max((each for each in order if each not in by_https), key=self._link.is_open)
-        if self.is_cheap(replica) or not any(map(datagrams.is_waiting, order)):
+        if self.is_cheap(replica):
             return replica
-        self.silences, allowed_s = self.silences + 1, FIRST_RESORT_S * 4 ** min(self.silences, 5)
+        self.silences, allowed_s = self.silences + 1, FIRST_RESORT_S * (1 + self.silences / RESORT_SILENCES)
         return replica if self._chance() * self._router.patience_s < allowed_s else None
+
+    def backlog_count(self, replica: int, sizes: list[int], backlog: int) -> int:
+        """How many of these late reports to send together. All gateways have some after an overload."""
+        if self.is_cheap(replica) or not self.takes_datagram(replica):
+            return len(sizes)
+        if backlog > BACKLOG_BY_DATAGRAM and not self._link.sparing and self._may_call(STANDBY_PATIENCES):
+            return len(sizes)
+        return max(sum(size <= REPORTS_BYTES_MAX for size in accumulate(sizes)), 1)
 
     def to_probe(self) -> list[tuple[int, Via]]:
         """Crowded nodes are called only by gateways that would leave them for a better replica."""
@@ -93,9 +111,11 @@ class TransportChoice:
         return [(each, Via.HTTPS) for each in by_https] + [(each, Via.DATAGRAM) for each in by_datagram]
 
     def _may_probe(self, replica: int) -> bool:
-        """A heartbeat always goes, and a better replica is tried sooner than a standby."""
+        """A heartbeat is not left to chance, and a better replica is tried sooner than a standby."""
         first = self._router.order()[0]
         heartbeat = replica == first and self._datagrams.is_open(replica)
+        if self.budget.wait_s(Need.RETRY if replica == first or self._link.is_open(first) else Need.PROBE):
+            return False
         return heartbeat or self._may_call(RETURN_PATIENCES if replica <= first else SECRET_PATIENCES)
 
     def _beside_datagrams(self, due: list[int]) -> list[int]:
@@ -109,6 +129,8 @@ class TransportChoice:
             for each in (up[:2] if both else up[1:2] or up[: link.replicas == 1])
             if not link.is_open(each) or now_s - datagrams.https_s(each) >= STANDBY_S
         ]
+        # Nodes that are silent or slow have no time for a spare connection.
+        spare = list(filter(link.is_open, spare)) if self.budget.wait_s(Need.PROBE) else spare
         # With no second path, a failover would need a handshake.
         urgent = sum(map(datagrams.may_work, range(link.replicas))) < 2
         return [

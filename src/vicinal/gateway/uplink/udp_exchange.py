@@ -1,15 +1,24 @@
 """One confirmable request at a time to one node, sent again until it is answered."""
 
 import asyncio
+import math
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from vicinal.core import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.site.gateway_file import Link
 
 EXCHANGE_S_MAX = 10.0
+
+
+class Resending(NamedTuple):
+    gaps_s: Iterator[float]
+    """The pauses between a request's sendings."""
+    allowed: Callable[[], bool]
+    """Asked before each copy."""
 
 
 class Exchanger:
@@ -21,14 +30,16 @@ class Exchanger:
         """Which of the host's addresses to call. It moves on after a failure."""
         self._outcome: asyncio.Future[Answer | OSError] | None = None
         self._timer: asyncio.TimerHandle | None = None
+        self.echo_s = -math.inf
+        """When it got the Echo that its next request returns."""
 
-    async def ask(self, body: bytes, gaps_s: Iterator[float], block: bytes = b"") -> Answer:
-        """`gaps_s` are the pauses between its sendings. Raises `OSError`."""
+    async def ask(self, body: bytes, resending: Resending, block: bytes = b"") -> Answer:
+        """Raises `OSError`."""
         until_s = time.monotonic() + EXCHANGE_S_MAX
         try:
             udp = self._socket or await self._open()
             self._outcome = self._loop.create_future()
-            self._send(udp, self._client.request(body, block), gaps_s, until_s)
+            self._send(udp, self._client.request(body, block), resending, until_s)
             if isinstance(outcome := await self._outcome, OSError):
                 raise outcome
         except OSError:
@@ -64,10 +75,7 @@ class Exchanger:
         udp.connect(address)
         return udp
 
-    def _send(self, udp: socket.socket, request: bytes, gaps_s: Iterator[float], until_s: float) -> None:
-        if (left_s := until_s - time.monotonic()) < 0.002:
-            self._end(TimeoutError())
-            return
+    def _send(self, udp: socket.socket, request: bytes, resending: Resending, until_s: float) -> None:
         try:
             udp.send(request)
         except BlockingIOError:
@@ -75,16 +83,19 @@ class Exchanger:
         except OSError as error:
             self._end(error)
             return
-        gap_s = min(next(gaps_s), left_s)
-        self._timer = self._loop.call_later(gap_s, self._send_again, udp, request, gaps_s, until_s)
+        self._wait(udp, request, resending, until_s)
 
-    def _send_again(
-        self, udp: socket.socket, request: bytes, gaps_s: Iterator[float], until_s: float
-    ) -> None:
+    def _wait(self, udp: socket.socket, request: bytes, resending: Resending, until_s: float) -> None:
+        gap_s = min(next(resending.gaps_s), until_s - time.monotonic())
+        self._timer = self._loop.call_later(gap_s, self._send_again, udp, request, resending, until_s)
+
+    def _send_again(self, udp: socket.socket, request: bytes, resending: Resending, until_s: float) -> None:
         if udp is self._socket:
             self._read(udp)  # In a process that was held up, timers come before waiting answers.
+        if until_s - time.monotonic() < 0.002:
+            self._end(TimeoutError())
         if self._outcome and not self._outcome.done():
-            self._send(udp, request, gaps_s, until_s)
+            (self._send if resending.allowed() else self._wait)(udp, request, resending, until_s)
 
     def _read(self, udp: socket.socket) -> None:
         try:
@@ -95,6 +106,7 @@ class Exchanger:
             self._end(error)
             return
         if self._outcome and (answer := self._client.hear(data)):
+            self.echo_s = time.monotonic() if answer.protected else self.echo_s
             self._end(answer)
 
     def _end(self, outcome: Answer | OSError) -> None:

@@ -2,6 +2,9 @@
 
 The sockets are emptied into a queue at once, since the kernel drops what does not fit. The queue is decrypted
 and handed on in rounds, between which the event loop serves the peers.
+
+Under overload some must be served in time, or none stops calling. So rounds keep half of the loop's time, a
+long queue is served from its newest end, and gateways that need a challenge wait for all that do not.
 """
 
 import asyncio
@@ -23,6 +26,10 @@ from vicinal.node.ingest.submission import Arrival
 
 log = logging.getLogger(__name__)
 QUEUED_MAX = 100_000
+SLICE_S_MAX, CHALLENGES_AT_ONCE = 0.04, 32
+NEWEST_FIRST_S = 3.0
+_Queue = deque[tuple[bytes, udp.Source, float]]
+"""Datagrams, each with the time at which it was read, oldest first."""
 CROWDED_QUEUE_S, CROWDED_S = 2.5, 12.0
 WAITS_S = 40.0
 """The waits for receipts are added up over spans of this length."""
@@ -32,10 +39,9 @@ class DatagramServer:
     def __init__(self, keyring: Keyring, take_round: Callable[[list[Arrival]], None]) -> None:
         self._oscore, self._take_round = OscoreServer(keyring, udp.send), take_round
         self._port: udp.UdpPort | None = None
-        self._queue: deque[tuple[bytes, udp.Source, float]] = deque()
-        """Each with the time at which it was read."""
-        self._passed = 0
-        """How many have left the queue."""
+        self._queue, self._newcomers = _Queue(), _Queue()
+        self._left_s = math.inf
+        """When the last round left some waiting."""
         self._next_round: asyncio.Handle | None = None
         self._progress = Signal()
         self._waits = self._earlier_waits = 0, 0.0
@@ -78,31 +84,25 @@ class DatagramServer:
             asyncio.get_running_loop().remove_reader(self._port.fileno())
             self._port.close()
         self._port = self._next_round = None
-        self._passed += len(self._queue)
         self._queue.clear()
+        self._newcomers.clear()
 
     async def drained(self) -> None:
         """Returns once all that had reached this machine has been handed on."""
         before = self.counters["link_datagrams"]
         while self._read() >= udp.READS_MAX and self.counters["link_datagrams"] - before < QUEUED_MAX:
             await asyncio.sleep(0)
-        last = self._passed + len(self._queue)
-        while self._passed < last:
+        read_s = monotonic()
+        while any(each and each[0][2] <= read_s for each in (self._queue, self._newcomers)):
             await self._progress.wait(STALE_S)
 
     def busy(self) -> bool:
         """Whether a round has left datagrams waiting."""
         return self._next_round is not None
 
-    def pause(self, for_s: float) -> None:
-        """Hands nothing on for this long, if datagrams are queueing."""
-        if self._next_round:
-            self._next_round.cancel()
-            self._next_round = asyncio.get_running_loop().call_later(for_s, self._round)
-
     def _read(self) -> int:
         """Returns how many there were."""
-        now_s, room = monotonic(), QUEUED_MAX - len(self._queue)
+        now_s, room = monotonic(), QUEUED_MAX - len(self._queue) - len(self._newcomers)
         read = [(data, source, now_s) for data, source in self._port.read()] if self._port else []
         self._queue += read[:room]
         self.counters["link_datagrams"] += len(read)
@@ -112,33 +112,49 @@ class DatagramServer:
         return len(read)
 
     def _count_down(self, turns: int) -> None:
-        if turns:
+        if turns and monotonic() - self._left_s < SLICE_S:
             self._next_round = asyncio.get_running_loop().call_soon(self._count_down, turns - 1)
         else:
             self._round()
 
     def _round(self) -> None:
-        queue, hear, now_s = self._queue, self._oscore.hear, monotonic()
-        arrivals: list[Arrival] = []
-        self._next_round = None
+        queue, newcomers, now_s = self._queue, self._newcomers, monotonic()
+        end_s, self._next_round = now_s + min(max(now_s - self._left_s, SLICE_S), SLICE_S_MAX), None
         self._oscore.follow_keys()
-        if len(queue) > REQUESTS_AT_ONCE and now_s - queue[0][2] > CROWDED_QUEUE_S:
-            self._crowded_s = now_s
-        while queue and len(arrivals) < REQUESTS_AT_ONCE and monotonic() < now_s + SLICE_S:
-            data, source, read_s = queue.popleft()
-            self._passed += 1
-            if now_s - read_s > STALE_S:
+        for each in queue, newcomers:
+            if len(each) > REQUESTS_AT_ONCE and now_s - each[0][2] > CROWDED_QUEUE_S:
+                self._crowded_s = now_s
+            while each and now_s - each[0][2] > STALE_S:
+                each.popleft()
                 self.counters["link_datagrams_shed"] += 1
-            elif each := hear(data, source, read_s):
-                reply = partial(self._reply, each)
-                arrivals.append(
-                    Arrival(each.gateway, each.body, reply, now_s - read_s, each.echo_age_s, each.returned)
-                )
-        if queue:
-            self._count_down(TURNS_BETWEEN)
-        self.counters["link_datagrams_taken"] += len(arrivals)
-        self._take_round(arrivals)
+        self._next_round = asyncio.get_running_loop().call_soon(self._count_down, TURNS_BETWEEN)
+        while (queue or newcomers) and (now_s := monotonic()) < end_s:
+            arrivals = self._hear_some(now_s)
+            self.counters["link_datagrams_taken"] += len(arrivals)
+            self._take_round(arrivals)
+        self._left_s = monotonic() if queue or newcomers else math.inf
+        if self._next_round and not (queue or newcomers):
+            self._next_round.cancel()
+            self._next_round = None
         self._progress.fire()
+
+    def _hear_some(self, now_s: float) -> list[Arrival]:
+        queue, newcomers, oscore, arrivals = self._queue, self._newcomers, self._oscore, list[Arrival]()
+        source = queue or newcomers
+        newest_first = now_s - source[0][2] > NEWEST_FIRST_S
+        take, sorting = source.pop if newest_first else source.popleft, source is queue
+        for _ in range(min(len(source), REQUESTS_AT_ONCE if sorting else CHALLENGES_AT_ONCE)):
+            data, sender, read_s = waiting = take()
+            if sorting and oscore.needs_challenge(data):
+                if newcomers and read_s < newcomers[-1][2]:  # It keeps their order, and they wait as long.
+                    waiting = data, sender, newcomers[-1][2]
+                newcomers.append(waiting)
+            elif each := oscore.hear(data, sender, read_s):
+                reply, waited_s = partial(self._reply, each), now_s - read_s
+                arrivals.append(
+                    Arrival(each.gateway, each.body, reply, waited_s, each.echo_age_s, each.returned)
+                )
+        return arrivals
 
     def _reply(self, request: Request[udp.Source], status: int, body: bytes) -> None:
         if len(body) > request.room:

@@ -69,7 +69,6 @@ class CellIntake(Intake):
     def pause(self, for_s: float) -> None:
         self._server.pause(for_s)
         self._frontends.pause(for_s)
-        self._datagrams.pause(for_s)
 
     def hedge_s(self) -> float:
         return self._datagrams.hedge_s(patience_s(self._site.newest, self._config.node))

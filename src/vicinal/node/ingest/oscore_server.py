@@ -130,6 +130,14 @@ class OscoreServer(Generic[Source]):
         if (now := (self._keyring.serials(), self._keyring.revision())) != (self._serials, self._revision):
             self._epoch, (self._serials, self._revision) = self._epoch + 1, now
 
+    def needs_challenge(self, data: bytes) -> bool:
+        """Whether it seems to be in no context yet, so that it would cost much and bring no report."""
+        if found := _USUAL_ENVELOPE(data):
+            session = self._sessions.get(found[6])
+            return session is None or session.id_context != found[5]
+        envelope = _read_envelope(data)
+        return envelope is not None and len(envelope.id_context) == SHARE_BYTES
+
     def hear(self, data: bytes, source: Source, came_s: float) -> Request[Source] | None:
         """The request, if it is new and authentic. A copy is not decrypted.
 
