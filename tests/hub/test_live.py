@@ -106,3 +106,7 @@ def test_a_hub_answers_any_request_and_outlasts_a_full_disk_and_a_damaged_log(tm
         until(lambda: net.exact([window])["dev1"] == {window: 7})
         for trouble in "the log was damaged", "rests on one disk":
             until(lambda: trouble in vicinal("status", net.site.path, code=None))  # noqa: B023
+        vicinal("credentials", "revoke", net.site.path, "--hub", "h1")
+        until(lambda: net.ask("h1", "/readyz")[0] == 503)
+        status, text = post(body)
+        assert status == 503 and "the nodes refuse this hub" in text

@@ -5,6 +5,7 @@ import itertools
 import logging
 import ssl
 from functools import cached_property
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -27,6 +28,10 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.5
 TIMEOUT = aiohttp.ClientTimeout(total=20.0, sock_connect=3.0)
 T = TypeVar("T")
+
+
+class ShutOut(Unavailable):
+    """The node does not know this hub's token, as when that is revoked or the hub is retired."""
 
 
 class Nodes:
@@ -155,7 +160,8 @@ class Nodes:
             return msgspec.msgpack.decode(body, type=answer)
         except (msgspec.DecodeError, UnicodeDecodeError):
             text = body[:200].decode(errors="replace")
-            raise Unavailable(f"{node} at {address}: status {response.status}, {text!r}") from None
+            failure = ShutOut if response.status == HTTPStatus.UNAUTHORIZED else Unavailable
+            raise failure(f"{node} at {address}: status {response.status}, {text!r}") from None
 
     @cached_property
     def _session(self) -> aiohttp.ClientSession:

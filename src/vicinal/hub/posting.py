@@ -17,6 +17,7 @@ from vicinal.hub.twins import SILENCE_S, Twin
 
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
+SHUT_OUT = "the nodes refuse this hub, and no other hub answers it; post to another, and renew its bundle"
 
 Reply = Callable[[int, int, Sequence[str]], None]
 """Takes the status, the number of readings and the problems."""
@@ -43,12 +44,17 @@ class _Round:
     commit: Cursor = field(default_factory=Cursor)
     until_s: float = 0.0
 
+    def replies(self) -> list[Reply]:
+        return [*(each[0] for each in self.answers), *(each.reply for each in self.proposed)]
+
 
 class Posting:
     def __init__(self, inputs: dict[str, Input], filing: Filing, claims: Claims, streams: Streams) -> None:
         self._inputs, self._filing, self._claims, self._streams = inputs, filing, claims, streams
         self.waiting: list[Post] = []
         """Those that are yet to be read."""
+        self.is_shut_out = False
+        """Whether the nodes refuse this hub, so that what is on its disk alone would never count."""
         self._open, self._sealed = _Round(), _Round()
         self._unconfirmed: deque[_Round] = deque()
 
@@ -124,6 +130,10 @@ class Posting:
                     return
                 for twin in awaited:
                     twin.is_slow = True
+                if self.is_shut_out:
+                    self._unconfirmed.popleft()
+                    _refuse(first.replies(), SHUT_OUT)
+                    continue
                 self._filing.tally.counts["posts_on_one_disk"] += len(first.answers)
             self._unconfirmed.popleft()
             self.waiting[:0] = first.proposed
@@ -144,13 +154,14 @@ class Posting:
         return not (self.waiting or self._unconfirmed or self._open.answers or self._sealed.answers)
 
     def refuse_all(self, problem: str) -> None:
-        rounds = self._open, self._sealed, *self._unconfirmed
-        for reply in [
-            *(each.reply for each in self._unread()),
-            *(a[0] for each in rounds for a in each.answers),
-        ]:
-            reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [problem])
+        for each in self._open, self._sealed, *self._unconfirmed, _Round(proposed=self.waiting):
+            _refuse(each.replies(), problem)
         self.waiting, self._open, self._sealed, self._unconfirmed = [], _Round(), _Round(), deque()
+
+
+def _refuse(replies: list[Reply], problem: str) -> None:
+    for reply in replies:
+        reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [problem])
 
 
 def _answer(reply: Reply, readings: int, problems: Sequence[str]) -> None:

@@ -49,7 +49,7 @@ class Running:
         self.mirror = Mirror(file, core, log, nodes.twin_of, self.now, self._hear_twin)
         self.upkeep = Upkeep(core, log, uplink, data_dir, self.now, self._rounds)
         self.upkeep.on_damage = lambda: self.mirror.hang_up(only_revoked=False)
-        self._has_started = False
+        self._uplink, self._has_started, self.is_alone = uplink, False, True
 
     def now(self) -> Now:
         now = self._clock.now()
@@ -92,6 +92,7 @@ class Running:
         core, began_s = self.core, time.monotonic()
         self._wanted.clear()
         messages = await self._read_brokers(began_s + READING_S_MAX)
+        self._watch_standing()
         entry = core.seal(self.now())
         for session in self.sessions:
             session.seal()
@@ -110,6 +111,14 @@ class Running:
             with suppress(TimeoutError):
                 async with asyncio.timeout(IDLE_ROUND_S):
                     await self._wanted.wait()
+
+    def _watch_standing(self) -> None:
+        """Twins hang up on a hub that is revoked. It must learn that before it confirms on one disk."""
+        awake_s, was_alone = self.now().awake_s, self.is_alone
+        self.is_alone = not any(each.current(awake_s) for each in self.core.twins.values())
+        if self.is_alone and not was_alone:
+            self._uplink.ask_all()
+        self.core.posting.is_shut_out = self._uplink.is_shut_out
 
     async def _read_brokers(self, until_s: float) -> int:
         """After a start, a twin's memory of LoRaWAN frames must come first."""

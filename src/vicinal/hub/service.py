@@ -27,7 +27,7 @@ from vicinal.hub.core import HubCore, Identity
 from vicinal.hub.lists import Lists
 from vicinal.hub.metrics import metrics_text
 from vicinal.hub.nodes import Nodes
-from vicinal.hub.posting import Post
+from vicinal.hub.posting import SHUT_OUT, Post
 from vicinal.hub.running import Running
 from vicinal.hub.server import serve
 from vicinal.hub.uplink import BEAT_S, Uplink
@@ -162,6 +162,8 @@ class Hub:
         if not self.running or self._stopping.is_set():
             why = "it is stopping" if self._stopping.is_set() else self._closed
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [f"the hub takes nothing, as {why}; send it again"])
+        elif self._uplink.is_shut_out and self.running.is_alone:
+            post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [SHUT_OUT])
         elif len(waiting := self.running.core.posting.waiting) >= POSTS_WAITING_MAX:
             self.tally.counts["held_back"] += 1
             post.reply(HTTPStatus.TOO_MANY_REQUESTS, 0, ["too many posts wait; send this again later"])
@@ -174,6 +176,8 @@ class Hub:
         """Why devices should post to another hub."""
         if not self.running or self._stopping.is_set():
             return "it is stopping" if self._stopping.is_set() else self._closed
+        if self._uplink.is_shut_out:
+            return "the nodes refuse its token; renew its bundle"
         if not self.running.core.is_ready(now := self.running.now()):
             return "it is copying its twins' recent readings"
         return "" if now.is_proved else "its clock is not confirmed"

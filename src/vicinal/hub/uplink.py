@@ -15,7 +15,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.clock import HubClock
-from vicinal.hub.nodes import Nodes
+from vicinal.hub.nodes import Nodes, ShutOut
 from vicinal.hub.reporting import Job
 
 HEDGE_S = 1.0
@@ -62,6 +62,12 @@ class Uplink:
         self.retractions: set[tuple[int, int, int]] = set()
         """Both are all that receipts have ordered."""
         self.last_error = ""
+        self.is_shut_out = False
+        """Whether the last node that answered refused its token."""
+
+    def ask_all(self) -> None:
+        for node in self._nodes.names:
+            self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
 
     async def run(self) -> None:
         """Each node has its own orders, so each is asked in turn."""
@@ -87,8 +93,10 @@ class Uplink:
         except Unavailable as error:
             self._shunned_s[node], self.last_error = monotonic_s() + SHUN_S, str(error)
             self._tally.counts["failed_requests"] += 1
+            self.is_shut_out |= isinstance(error, ShutOut)
             raise
         took_s, self.heard_s = time.monotonic() - began_s, monotonic_s()
+        self.is_shut_out = False
         self._clock.now()
         if basis is self._clock.basis and node in names:
             self._clock.hear_node(names.index(node), len(names), now.wall_s, took_s, receipt)
