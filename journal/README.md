@@ -83,6 +83,8 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [A cheaper promise, by the source's footprint](estimator-footprint.md)
 - [One search for what could be hiding](estimator-search.md)
 - [Bounds where little is known](bounds-where-little-is-known.md)
+- [How fast and how sharp the stated source is](stated-source.md)
+- [The estimator's CPU while gateways flap](estimator-flapping.md)
 - [Bounds in a national network](national-bounds.md)
 - [Learned pairs for small networks](estimator-pairs.md)
 - [Small fleets that are slower than the window](estimator-slow-fleets.md)

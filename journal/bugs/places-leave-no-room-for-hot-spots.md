@@ -7,7 +7,7 @@
   [42 of 1,200 stories](../places.md#hot-spots) still missed. A quantile beyond all the errors is also a quarter further out, since story 5200008 held 96.9% at 0.99.
 - **Cost:** Places' score on `aqi36` rises by 12%. Among under 230 sensors, one that reads high by less than the `margin` widens every place until it is muted.
 - **Second fix:** By chance, a small network's places could still be hotter than any of its sensors (6100000, 7000274, 7000715, 8300000), or be hot while none was (5000007, 5200027).
-  Upper bounds now have [room for those too](../places.md#hot-spots-that-no-sensor-shows). Verdicts leave it out.
+  Upper bounds now have [room for those too](../places.md#hot-spots-that-no-sensor-shows). [Verdicts have it too](../stated-source.md#a-places-verdict).
 - **Test:** The story `hotspots` in `tests/estimator/test_stories.py`, with those six seeds, and `tests/places/test_interpolator.py`.
 - **Script:** `places-leave-no-room-for-hot-spots.py`
 - **What it holds back:** A model tester showed that one sensor of 160 that reads 70 µg/m³ too high keeps a place 1 km off from its all-clear (`one-drifted-sensor-keeps-far-places-from-clearing.py`). Such a sensor has the inputs of a hot spot.
