@@ -15,6 +15,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
 from vicinal.estimator.intervals.grounds import LONG_AGO
+from vicinal.estimator.intervals.habits import Habits
 from vicinal.estimator.members import Members
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.plume.smoke import Smoke, is_smoke
@@ -119,6 +120,9 @@ class Estimator:
     def _next_job(self) -> Stepwise[None] | None:
         jobs = [job for model in self._models if (job := model.next_job())]
         return max(jobs, key=lambda job: job[0])[1] if jobs else None
+
+    def habits(self) -> list[Habits]:
+        return [model.lasting.habits for model in self._models]
 
     def health(self) -> dict[str, object]:
         """Live coverage from hold-outs and from late data, and how often the arithmetic has failed."""

@@ -72,6 +72,7 @@ def prepare(
     reconnect: bool = False,
     flap: float = 0.0,
     https: bool = False,
+    aged: bool = False,
     sensors_per_gateway: int = SENSORS_PER_GATEWAY,
     light: bool = False,
     level: int = levels.NEWEST,
@@ -87,7 +88,7 @@ def prepare(
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
     story = msgspec.structs.replace(
-        story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed, flap=flap, https=https
+        story, loss=loss, stall=stall, reconnect=reconnect, mixed=mixed, flap=flap, https=https, aged=aged
     )
     if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
         raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")

@@ -73,6 +73,8 @@ class Story(msgspec.Struct, frozen=True):
     """Whether gateways send no datagrams to the nodes, as old ones do not."""
     flap: float = 0.0
     """The share of light gateways, drawn anew for each window, that report it one window late."""
+    aged: bool = False
+    """Whether the models start with all the days of habits that they can keep."""
 
     def starting(self, start_s: float) -> "Story":
         """This story, from the first window boundary that is not before `start_s`."""

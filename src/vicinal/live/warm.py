@@ -7,6 +7,8 @@ from pathlib import Path
 
 import numpy as np
 
+from vicinal.estimator.engine import Estimator
+from vicinal.estimator.intervals.habits import HOURS
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.scenario import Scene, Story
 from vicinal.publisher.publisher import Publisher
@@ -20,6 +22,8 @@ PACE_WINDOWS = 12
 TRIAL_WINDOWS = 7
 START_S = 3.0
 SLACK = 1.3
+AGED_NOISE = 0.05
+"""As a share of the spread among sensors."""
 
 
 class _Past:
@@ -73,6 +77,8 @@ def warm_cell(
         began_s.append(time.time())
         values.append(past.publish(window))
         window = max(window + 1, end - _affordable(began_s, deadline_s))
+    if story.aged:
+        _age(past.publisher.estimator, story.seed)
     snapshot = past.publisher.snapshot()
     for folder in checkpoints:
         checkpoint.save(Path(folder), cell_id, snapshot)
@@ -81,6 +87,17 @@ def warm_cell(
     print(f"{cell_id}: {len(values)} of {story.history} windows, {deadline_s - time.time():.1f} s to spare")
     for folder in checkpoints:
         record(Path(folder), cell_id).write_text(str(len(values)))
+
+
+def _age(estimator: Estimator, seed: int) -> None:
+    """Fills the habits' earlier hours with the oldest one's means, and some noise."""
+    random = np.random.default_rng(seed)
+    for habits in estimator.habits():
+        if habits.hours:
+            oldest = habits.hours[first := min(habits.hours)]
+            spread = AGED_NOISE * np.nanstd(oldest, dtype=np.float64)
+            for hour in range(first + len(habits.hours) - HOURS, first):
+                habits.of_hour(hour)[:] = oldest + random.normal(0, spread, len(oldest))
 
 
 def record(data_dir: Path, cell_id: str) -> Path:

@@ -47,6 +47,9 @@ def command(
     history: Annotated[
         int, typer.Option(min=0, help="Windows that nodes learn from before they start.")
     ] = 60,
+    aged: Annotated[
+        bool, typer.Option("--aged", help="Give the models eight days of made-up habits, as they will have.")
+    ] = False,
     keep: Annotated[
         Path | None,
         typer.Option(metavar="DIR", help="Run in this new folder, and keep the site and its logs."),
@@ -75,6 +78,7 @@ def command(
         light=light,
         loss=loss,
         flap=flap,
+        aged=aged,
         transport=transport,
         sensors_per_gateway=sensors_per_gateway,
     )

@@ -46,6 +46,7 @@ class Trial:
     loss: float = LOSS
     sensors_per_gateway: int = SENSORS_PER_GATEWAY
     flap: float = 0.0
+    aged: bool = False
     transport: Transport = Transport.AUTO
 
 
@@ -145,6 +146,7 @@ def run(
         sensors_per_gateway=trial.sensors_per_gateway,
         light=trial.light,
         flap=trial.flap,
+        aged=trial.aged,
         https=trial.transport == Transport.HTTPS,
     )
     if tapes:

@@ -81,7 +81,15 @@ def play(site: Path, story: Story, files: Sequence[GatewayFile]) -> Iterator[lis
 
 def _path(site: Path, story: Story, reel: Sequence[str]) -> Path:
     heard = msgspec.structs.replace(
-        story, start_s=0, history=0, stall=False, reconnect=False, late=(), late_span=(0, 0), flap=0.0
+        story,
+        start_s=0,
+        history=0,
+        stall=False,
+        reconnect=False,
+        late=(),
+        late_span=(0, 0),
+        flap=0.0,
+        aged=False,
     )
     return site / FOLDER / hashlib.sha256(msgspec.msgpack.encode((heard, reel))).hexdigest()[:32]
 
