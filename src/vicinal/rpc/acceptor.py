@@ -28,6 +28,8 @@ ACCEPTS_A_TURN = 64
 HANDSHAKES_A_TURN, HANDSHAKES_A_TURN_MAX = 2, 10
 HANDSHAKES_PER_S_MIN = 100
 """When turns are long, each takes up more, so that open connections cannot shut out new ones."""
+PLAIN_PER_HANDSHAKE = 6
+"""So many connections without TLS cost as much as one handshake."""
 NO_FILES_PAUSE_S = 0.1
 _ESTABLISHED = b"\x01"
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
@@ -104,7 +106,7 @@ class Acceptor:
         while waiting and (len(waiting) > WAITING_MAX or waiting[0][1] < now_s - WAIT_S):
             self._refuse(waiting.popleft()[0])
         due = HANDSHAKES_A_TURN + int((now_s - last_s) * HANDSHAKES_PER_S_MIN)
-        room = self._room = min(due, HANDSHAKES_A_TURN_MAX)
+        room = self._room = min(due, HANDSHAKES_A_TURN_MAX) * (1 if self._context else PLAIN_PER_HANDSHAKE)
         while waiting and room:
             client = waiting.pop()[0]
             if self._context and has_left(client):
