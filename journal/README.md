@@ -123,6 +123,8 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [A change cursor that every node understands](reads-cursor.md)
 - [What a read costs: wake-ups](reads-wake-ups.md)
 - [The read port under a storm](read-port.md)
+- [Reads in batches, and a fair share of a saturated node](reads-in-batches.md)
+- [A sensor's day, from tiles](history-in-tiles.md)
 - [What the map reads, and how it survives its node](map.md)
 - [A map for a duty officer and a resident](map-for-people.md)
 - [What was known then, and what may reassure](known-then.md)
@@ -144,6 +146,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Sensor lists that are never read whole](sensor-lists.md)
 - [One worker for each core](workers.md)
 - [What a worker spends outside the estimator](worker-cost.md)
+- [What is left to do for workers, memory and loading](workers-left.md)
 - [Halving the estimator's cost, and sharing its learning](estimator-cost.md)
 - [The estimator at a million sensors](estimator-million.md)
 - [A wide outage on many nodes](wide-outage.md)
