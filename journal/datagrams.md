@@ -51,7 +51,7 @@ The simulation shows that each half is needed. With `block-datagrams`, no sensor
 `nodes-do-not-wait-for-hedges`, all of one window's do. `Shape(large=True)` gives its six gateways the timers and thrift of 50,000.
 
 The hedge needs an open connection, which costs a node 30 kB and a handshake for each gateway. So a large site opens them at 55 a second. Until then a block
-costs a few windows, which come late. A gateway that has found UDP blocked remembers that through a restart.
+makes reports late for some minutes. A gateway that has found UDP blocked remembers that through a restart.
 
 ## Handshakes that were left
 
@@ -60,8 +60,32 @@ costs a few windows, which come late. A gateway that has found UDP blocked remem
 | A first start needed up to three for each gateway, for the secrets | From 5,000 gateways a node, `init` writes them into the gateways' files |
 | Each start and each edit sends every gateway its schedule, of 1,812 bytes. That was too long, so all would have dialled | Long receipts are compressed, to 826 bytes, and come in blocks if need be. Blocks alone took eight round trips, as the first batch is short. It is now padded |
 | At the end of a rotation's overlap, all dropped that node's secret at once | Answers under an old key ask for renewal, and gateways fetch at 400 a second |
-| Nodes that stall look like a block, so all would dial | 4% dial after one silent race, and four times as many after each more |
+| Nodes that stall look like a block, so all would dial | 2% dial after a silent race, and a little more after each |
+| After an overload, every gateway has a backlog that is too long for one datagram | Up to 100 reports go a datagram at a time |
 | Probes of a node that has restarted, each with a challenge | 3,300 a second for three nodes |
+
+## A collapse on real machines
+
+The first national run with datagrams never left its cold start. In five minutes one node read 3.2 million datagrams, shed 3.0 million and took 22,000.
+Loopback had shown nothing of this, as a packet costs little there. I had guessed that pacing the calls that can wait would be enough.
+
+| Cause | Change |
+|---|---|
+| The queue was served oldest first, so every answer was 6 s late | Past 3 s it is served from its newest end |
+| Intake was paused while any of nine cells was late, which was always | Datagrams are never paused |
+| A round was 5 ms, with twelve turns of a busy loop between | A round lasts as long as the gap before it, up to 40 ms |
+| Challenges, which bring no report, delayed gateways that were already in | They wait until nothing else does |
+| Unanswered gateways sent seven datagrams a window, and soon all dialled | `SendBudget`: one a window in silence. The chance of dialling had quadrupled with each race, and now barely grows |
+
+The changes were not timed apart. `tests/datagrams/test_overload.py` models the node on a virtual clock: with the old queue 43 of 340 gateways are served in the
+sixteenth window, and with the new all are from the twelfth.
+
+**The question for a cluster** was whether one group converges where packets are dear. It had three 2-core nodes 20 ms apart, an MTU of 1,500, and 50,000 gateways on
+six more machines. In its one run all were reporting 35 s after the nodes' start, at 1.03 datagrams a report. Through a storm and a killed node, no live sensor was
+estimated and no promise was broken. The median wait was 3.9 s, and the worst 7.3 s, in the window of the kill. A main process and its front ends took 3.4 to 4.0 core-seconds a window.
+The restarted node got its gateways back slowly: a quarter or fewer in 35 s.
+
+The price is paid after an outage of the nodes. A large site's gateways then try only every 8 s, so some miss the first window.
 
 ## Other decisions
 
@@ -79,7 +103,25 @@ of 50 sensors now has 53.0 MB resident with datagrams, where it had 61.8 (one ru
 
 ## Measured
 
-See below.
+Single runs of `benchmarks/scale/rows.py`, before the send budget. Nodes and load shared four cores of a busy machine, so waits are mostly the load's own.
+
+| Trial | Gateways | Transport | Packets lost | Median wait | Worst | Live sensors estimated | Intake, core-s a window |
+|---|---|---|---|---|---|---|---|
+| `many` | 6,000 | HTTPS | | 1.56 s | 1.77 s | None | 3.2 |
+| `many` | 6,000 | Datagrams | | 1.28 s | 1.50 s | None | 3.2 |
+| The same, beside other work on its cores | 6,000 | Datagrams | | 1.77 s | 4.91 s | 0.035% | 3.6 |
+| `storm` | 8,000 | Datagrams | 1% | 2.33 s | 2.67 s | None | 3.2 |
+| `many` | 8,000 | Datagrams | 1% | 2.77 s | 3.59 s | 0.002% | 3.5 |
+
+With the whole load on one core, it starved. One run with datagrams never confirmed its gateways' clocks, so all reports were still in the spools at its end. Another had 1.1% estimated, and one
+on HTTPS 8%. At this size intake is the fixed cost of small rounds, whatever the transport. The standard's own timers were not run under loss.
+
+`benchmarks/scale/datagrams.py` times the socket, cipher and framing. A quick path for the usual envelope, with the token's check and the nonce each made once, took it from
+39 to 25 µs in one pair of runs, and from 28 to 25 in another. The floor is 13. Apart, `sendto` takes 5.1 µs, `recvfrom` 1.7, and the cipher 2.5 each way, and the rest is Python.
+`recvmmsg` and `sendmmsg` might save 2, so they were not built. A new context costs 115 µs.
+
+`vicinal chaos` passed with nine faults of datagrams and kills. It passed too with a roll from ec1130d2, with half of the gateways left on that release.
+[The review of the profile](checks/datagrams.md) was by a model that had not written it.
 
 ## Not done
 
