@@ -303,6 +303,16 @@ def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_
     assert "different orders" in second.notices.current()["order"]
 
 
+def test_a_hub_is_not_safe_to_stop_while_its_twin_hears_nothing_from_the_broker():
+    world = world_of()
+    first, second = world.hubs.values()
+    world.run(2)
+    assert not second.core.lacks_cover(second.now)
+    first.session.limit, first._tick = 0, lambda: None
+    world.run(1.6)
+    assert "broker" in second.core.lacks_cover(second.now)
+
+
 def test_an_overflow_that_a_twin_covers_is_named_and_loses_nothing():
     world = world_of(queue_max=20)
     senders, first = Senders(world, random.Random(1)), world.hubs["h1"]

@@ -215,7 +215,8 @@ class Session:
                 connection.write(packets.PING)
             self._subscribe(connection, now.awake_s - opened_s)
             self._publish_tick(connection, now)
-            self._tell_troubles(connection, now, opened_s)
+            if now.awake_s < heard_s + 1:
+                self._tell_troubles(connection, now, opened_s)
             with suppress(TimeoutError):
                 async with asyncio.timeout((TICK_MS - 1000 * now.wall_s % TICK_MS + 1) / 1000):
                     await connection.lost.wait()

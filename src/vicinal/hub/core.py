@@ -218,7 +218,7 @@ class HubCore:
             elif state.unfit and not only_copies:
                 reasons.append(f"{name} cannot take over, as {state.unfit}")
             elif not (only_copies or all(twin.has_dated_since(*e) for e in self._marks[0].judged.items())):
-                reasons.append(f"{name} has only just begun to hear the broker")
+                reasons.append(f"{name} has not heard all of the broker's latest messages")
             else:
                 return ""
         return "; ".join(reasons) or "the site has no other hub"

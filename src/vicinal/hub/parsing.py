@@ -123,7 +123,7 @@ class Input:
         self._check_kinds(parsed)
         for text in parsed.guesses:
             self._notices.guess(f"{self.name} {text}")
-        for name in parsed.unlisted_kinds:
+        for name in () if parsed.unknown else parsed.unlisted_kinds:
             self._tally.add("unlisted_kind", name)
         if parsed.unsettled:
             outcome.unsettled[place] = f"{self.name} {next(iter(parsed.unsettled.values()))}"

@@ -180,7 +180,7 @@ class Twin:
 
     def has_dated_since(self, source: str, tick: int) -> bool:
         spans = self.frame.state.spans.get(source) if self.frame else None
-        return bool(spans and spans[-1][0] <= tick)
+        return bool(spans and spans[-1][0] <= tick <= spans[-1][1])
 
     def has_passed(self, tick_s: float, awake_s: float) -> bool:
         return bool((state := self.current(awake_s)) and state.reached_s >= tick_s)
