@@ -5,5 +5,6 @@
 - **Cause:** In the first, the whole town's weather fell quickly, which passed for the step's reversal. But the silent sensors followed that fall. In the second, every sensor held and the district did not, since on the `root` scale its lower end had no usual error beside the step.
 - **Wrong guess:** That a step in real units grows on the `root` scale as the level falls. Allowing for that did not mend the second, and the first does not need it.
 - **Fix:** A reversal takes nothing back until it is 2.5 times a step that cannot be found. A district's lower end has the usual error, up to the size of the weather before the outage.
+- **Regression of the fix:** With that error in full, the demo's alert came a window late, which `test_demo.py` showed. The step's own slack now counts toward it, so a large step has none.
 - **Cost:** None that the scoreboard shows. 120 fresh towns held, from seed 27200000.
 - **Test:** Both seeds, in `tests/estimator/test_stories.py`.

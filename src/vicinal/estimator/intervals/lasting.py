@@ -23,6 +23,8 @@ from vicinal.estimator.recalibration import Conversion
 SIDES = np.array([-1.0, 1.0])[:, None, None]
 DISTRICTS_MATTER = 0.015, 0.03
 """Districts for each silent sensor. Fewer cannot spoil a run, so their alerts wait for no mere move."""
+STEP_SPARE = 0.15
+"""The share of a step's room that is slack. In a large step it does for a district's usual error."""
 
 
 class LastingErrors:
@@ -92,7 +94,8 @@ class LastingErrors:
         if members.spec.transform == "root":
             # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
             # So they count only up to `moved`, which the weather before the outage limits.
-            found[DISTRICT, 0] = stays.step[0] + stays.sure[0] * np.minimum(error, stays.moved[0])
+            calm = stays.sure[0] * np.minimum(error, stays.moved[0])
+            found[DISTRICT, 0] = stays.step[0] + (calm - STEP_SPARE * stays.step[0]).clip(0)
         if not strength(members.spec):
             return found
         districts = len(np.unique(members.district[field.targets])) / max(published, 1)
