@@ -16,7 +16,7 @@ from vicinal.site import paths
 from vicinal.site.auth import credentials, tokens
 from vicinal.site.auth.bearer import sender_id, token_proof
 from vicinal.site.auth.tokens import Access, Role
-from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.gateway_file import GatewayFile, Secret, Secrets
 from vicinal.site.provisioning.create import create_site
 
 
@@ -69,6 +69,15 @@ def test_after_a_rotation_the_new_keys_secret_is_given_and_the_old_one_still_tak
     assert [each.value for each in both] == [new, old] and keyring.serials() == [each.serial for each in both]
     credentials.revoke(site, Role.NODE, "n1", only_old=True)
     assert keyring.serials() == [both[0].serial]
+
+
+def test_a_path_that_was_never_used_does_not_hide_a_block(site, tmp_path):
+    file = GatewayFile.load(site.path, "g1")
+    given = Secrets(sender_id(token_proof(file.token)), {link.name: Secret(b"s", "a") for link in file.links})
+    datagrams = Datagrams(replace(file, secrets=given), Trust(file), tmp_path)
+    datagrams._paths[0].open = False
+    datagrams.probed(0, seems_up=True)
+    assert not datagrams.any_open() and secrets.read_secrets(tmp_path).blocked
 
 
 def test_a_gateway_keeps_secrets_privately_until_its_token_changes_or_their_node_is_revoked(site, tmp_path):

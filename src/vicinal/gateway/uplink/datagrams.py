@@ -24,6 +24,7 @@ from vicinal.site.auth.bearer import sender_id, token_proof
 from vicinal.site.gateway_file import GatewayFile, Link, Secret, Secrets
 
 PROBE_S_MIN, PROBE_S_MAX = 2.0, 240.0
+UNUSED_S = 30.0
 _PADDING = bytes(210)
 """Makes a first batch long enough that an answer of full size, with the schedule, is allowed."""
 _encode = msgspec.msgpack.Encoder().encode
@@ -149,6 +150,8 @@ class Datagrams:
         path = self._paths[replica]
         path.strikes = path.strikes + 1 if seems_up and not path.open else 0
         path.probe_s = time.monotonic() + min(PROBE_S_MIN * 2 ** min(path.strikes, 8), PROBE_S_MAX)
+        if path.strikes == 1:  # A path that has not been used would pass for open for ever.
+            self.doubt(time.monotonic() - UNUSED_S)
         if self._all_blocked() != self._kept_blocked:
             self._keep()
 
