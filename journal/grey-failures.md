@@ -37,7 +37,7 @@ In that run a live block still got only a third of the link, since a queue of 10
 stands back while its own node has a live message on a narrow link.
 
 With 24,000 sensors on 1 Mbit/s, one run in two still had a window of 22.8 s, on saturated cores. In the run that passed, the second replica outbid the first in
-four windows of five, since 0.9 s ran out before any frame was seen, and a backoff of 30 ms is nothing beside a block's 0.6 s. Now a replica behind a full link
+three windows of five, since 0.9 s ran out before any frame was seen, and a backoff of 30 ms is nothing beside a block's 0.6 s. Now a replica behind a full link
 leaves the window to the first until 6 s, and an outbid one waits up to 3 s for its rival. The next run had no rival votes, and a worst wait of 3.5 s.
 
 A first window of 128 KiB held a link of 256 kbit/s for 5 s, and undamped steps made the queue swing. It is now 16 KiB, and grows fourfold
@@ -62,6 +62,6 @@ A node cannot tell a cut link from a dead peer, so `status` decides that, having
 
 ## Missed windows
 
-They had one lane, and two round trips each. Now those older than 30 windows have up to 32 lanes. One block is built at a time, so a live window
+They had one lane, and two round trips each. Now those older than 30 windows have up to 128 lanes. One block is built at a time, so a live window
 waits for one build at most. The newest 30 stay in turn, as each is estimated from the one before.
 `benchmarks/recovery/gap.py --gateways 18 --hours 24 --minutes 5 --round-trip-ms 150` measures it.

@@ -50,12 +50,12 @@ LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
 IN_TURN_WINDOWS = 30
 """Missed windows among so many are filled in one by one, each built on what the one before has taught."""
-GAP_LANES_MAX = 32
+GAP_LANES_MAX = 128
 """Of older ones, so many may be in progress. One is built at a time, as a live window may wait for that."""
 SHIFT_ROUND_TRIPS, SHIFT_S_MAX = 10, 2.0
 """Between distant nodes a shift is longer, since it ends with two round trips in which nothing is built."""
-OVERRUN_S = 1.0
-"""If a shift's votes take this much longer than the shift, the link is full, and the next has fewer lanes."""
+OVERRUN_S = 1.5
+"""If votes go on so long after a shift's last build, a link or disk is full, and the next has fewer lanes."""
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 CONSIDERED_MAX = 1000
@@ -95,7 +95,7 @@ class Backfill:
         self._scanned_s = self._asked_s = self._shifted_s = float("-inf")
         self._unclaimed: dict[int, int] = {}
         """The windows that a busy peer ahead lacked reports of when last asked, and how many we had."""
-        self._progress_s = float("-inf")
+        self._progress_s = self._built_s = float("-inf")
         self._gap_lanes = 1
 
     @property
@@ -191,8 +191,8 @@ class Backfill:
             lanes = [self._work(iter(in_turn), end_s), *(self._work(late, end_s) for _ in range(LANES))]
             lanes += (self._fill(old, builds, end_s) for _ in range(min(self._gap_lanes, len(older))))
             await asyncio.gather(*map(background.attempt, lanes))
-        if older and not self._scheduler.live:
-            overran = monotonic_s() > end_s + OVERRUN_S
+        if older:
+            overran = monotonic_s() > self._built_s + OVERRUN_S
             self._gap_lanes = (
                 max(self._gap_lanes // 2, 1) if overran else min(2 * self._gap_lanes, GAP_LANES_MAX)
             )
@@ -280,6 +280,7 @@ class Backfill:
 
     async def _advance(self, window: int, on_built: Callable[[], Awaitable[None]] | None = None) -> None:
         async def stands() -> bool:
+            self._built_s = monotonic_s()
             if on_built:
                 await on_built()
             return True
