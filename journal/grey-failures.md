@@ -65,3 +65,29 @@ A node cannot tell a cut link from a dead peer, so `status` decides that, having
 They had one lane, and two round trips each. Now those older than 30 windows have up to 128 lanes. One block is built at a time, so a live window
 waits for one build at most. The newest 30 stay in turn, as each is estimated from the one before.
 `benchmarks/recovery/gap.py --gateways 18 --hours 24 --minutes 5 --round-trip-ms 150` measures it.
+
+| Lanes | A day of 900 sensors, with zones 150 ms apart |
+|---|---|
+| One | Over 40 minutes, by calculation |
+| 32, with two builds at once | 271 s. Live windows waited at most 2.1 s |
+| 32, with one | About 30 windows a second, and stopped. The worker was three quarters idle, and each close halved the lanes |
+| 128, with one, halved only if votes go on 1.5 s after the last build | 259 s. Two runs beside other tests had 15 to 45 windows a second, and were stopped |
+
+The history check of the first of those runs failed: the feed had not yet given 435 revisions, and the nodes did not list every alert. The fill ended
+about when the story did, which may explain both, but that was not traced. The last run was stopped before its check.
+
+## The runs of `vicinal chaos --grey`
+
+| Seed | Causes named within 30 s | Sound nodes called down | Verdict |
+|---|---|---|---|
+| 1, before the changes above | 9 of 12 | None | **Failed,** also on links of 256 kbit/s |
+| 2 | 13 of 13, after 2 to 12 s | None | **Failed:** 18 of 449 newest reads in one of two backlogs on 1 Mbit/s. The machine stalled for 4.7 s in that run, and it lacked the wait for a rival |
+
+## Left to do
+
+- Gateways whose reports are withheld, or stuck behind a path that drops large packets, are still called "connected but hearing no sensor".
+- A store's own warning of little room repeats `disk_low`.
+- The probe tests the data folder, and not each cell's files.
+- A replica still fetches some old blocks whose `Accept` is on its way, and from both peers.
+- `vicinal chaos` has no loss of a site that loses data. `tests/node/test_site_loss.py` has that, on a small city.
+- CUBIC, many cells on a node, and the pacer's cost for a catch-up on a fast link were not measured.
