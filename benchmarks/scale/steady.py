@@ -22,6 +22,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -44,7 +45,7 @@ from vicinal.site.site import Site
 from vicinal.testing.bench import tape
 
 SPREAD_S, STEPS, RECEIPTS_S = 0.5, 100, 4.0
-GATEWAYS_A_PROCESS, GATEWAYS_A_SOCKET = 12_500, 100
+GATEWAYS_A_PROCESS, GATEWAYS_A_SOCKET, DIALS_AT_ONCE = 12_500, 100, 64
 HEAD = b"POST /v1/reports HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %b\r\nContent-Length: %d\r\n\r\n%b"
 encode, decode_receipt = msgspec.msgpack.encode, msgspec.msgpack.Decoder(Receipt).decode
 
@@ -116,15 +117,21 @@ class StandIn:
 class Https:
     def __init__(self, _: Path, gateways: list[StandIn]) -> None:
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        tls.check_hostname, tls.verify_mode, self.sockets = False, ssl.CERT_NONE, []
+        tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         source = f"127.1.{os.getpid() >> 8 & 255}.{os.getpid() & 255}", 0
-        for each in gateways:
-            each.socket = tls.wrap_socket(socket.create_connection(("127.0.0.1", each.port), None, source))
+
+        def connect(each: StandIn) -> ssl.SSLSocket:
+            plain = socket.create_connection(("127.0.0.1", each.port), None, source)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            each.socket = tls.wrap_socket(plain)
             body = encode(Batch(each.name, time.time(), []))
             each.socket.write(HEAD % (each.token.encode(), len(body), body))
             each.socket.read(1 << 14)
             each.socket.setblocking(False)
-            self.sockets.append(each.socket)
+            return each.socket
+
+        with ThreadPoolExecutor(DIALS_AT_ONCE) as pool:
+            self.sockets = list(pool.map(connect, gateways))
         self._owners = {each.socket: each for each in gateways}
 
     def request(self, gateway: StandIn, window: int, sent_s: float) -> bytes:
