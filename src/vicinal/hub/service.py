@@ -4,7 +4,6 @@ import asyncio
 import logging
 import re
 import signal
-import sys
 import time
 from contextlib import suppress
 from http import HTTPStatus
@@ -36,8 +35,6 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.input_secrets import make_secrets
 
 REOPEN_S, ASKING_S = 2.0, 1.5
-SWITCH_S = 0.0002
-"""A close gives up the interpreter's lock thousands of times, and must get it back quickly each time."""
 POSTS_WAITING_MAX = 20_000
 SETTLING_S = 10.0
 """After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
@@ -248,7 +245,6 @@ def run(site_path: Path, name: str, data_dir: Path | None = None, host: str | No
     make_secrets(site_path, paths.HUBS)
     start_logging(name)
     raise_file_limit()
-    sys.setswitchinterval(SWITCH_S)
 
     async def main() -> None:
         hub = Hub(file, inputs, data_dir or paths.hub_data(site_path, name), host)
