@@ -313,6 +313,19 @@ def test_a_hub_is_not_safe_to_stop_while_its_twin_hears_nothing_from_the_broker(
     assert "broker" in second.core.lacks_cover(second.now)
 
 
+def test_parts_that_three_hubs_had_stored_apart_are_reported_whole():
+    world = world_of(hubs=3)
+    world.is_cut = True
+    for name, offset_s, value in ("h1", 2.5, 4), ("h2", 3.5, 8):
+        world.hubs[name].post(message("d0", time=START_S + offset_s, pm25=value), [])
+    world.run(8)
+    world.is_cut = False
+    for name in "h1", "h2":
+        world.hubs[name]._read = lambda: None
+    world.run(3)
+    assert world.means() == {("d0", 1): 6}
+
+
 def test_an_overflow_that_a_twin_covers_is_named_and_loses_nothing():
     world = world_of(queue_max=20)
     senders, first = Senders(world, random.Random(1)), world.hubs["h1"]

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 from vicinal.hub.lists import Index, Lists, places_in
@@ -78,6 +78,7 @@ class Reporter:
         lengths = np.array([len(each.key) for _, each in sound], np.intp)
         readings, marks = Readings.joined([each for _, each in sound]).distinct(marks.repeat(lengths))
         stored_s = max((block.stored_s for block, _ in sound), default=0.0)
+        stored = [each.key for block, each in sound if block.stored_s]
         del sound
         if self._log.ranges(window, owed=False):
             touched = np.unique(index.group_of[index.rows_of(readings.key)[0]])
@@ -87,10 +88,8 @@ class Reporter:
             readings, marks = Readings.joined([readings, settled]).distinct(marks)
         rows, listed = index.rows_of(readings.key)
         (groups := np.full(len(listed), NO_GROUP))[listed] = index.group_of[rows]
-        # The nodes have a sensor's whole set if this hub's reports did, or a twin's.
-        starts, run = runs_of(readings.key)
-        known = np.bitwise_and.reduceat(marks, starts)[run] if len(starts) else marks
-        owners, is_fresh = np.where(known & (_SETTLED | _STORED), NO_NEED, groups), marks & _SETTLED == 0
+        is_fresh = marks & _SETTLED == 0
+        owners = np.where(_are_known(readings.key, is_fresh, stored), NO_NEED, groups)
         fresh = readings if is_fresh.all() else readings.at(is_fresh)
         job = Job(window, index, lists.given.number, list(blocks), fresh, owners[is_fresh], stored_s)
         (chosen := np.zeros(len(index.groups) + 2, bool))[groups if is_live else owners] = True
@@ -131,3 +130,19 @@ class Reporter:
         }
         readings = Readings.joined([each for _, each in self._read(loose)])
         self._log.replace(loose, packed(window, readings.distinct()[0]), [])
+
+
+def _are_known(keys: Ints, is_fresh: Bools, stored: list[Ints]) -> Bools:
+    """For each reading, whether the nodes have had its sensor's whole set in one report.
+
+    That is so if none is fresh, or if one block that a twin had `stored` has them all. Two such blocks may
+    have been reported apart, and the nodes keep only the fuller.
+    """
+    starts, run = runs_of(keys)
+    sensors, most = keys[starts], np.zeros(len(starts), np.int64)
+    for own in stored:
+        firsts = runs_of(own)[0]
+        at = sensors.searchsorted(own[firsts])
+        most[at] = np.maximum(most[at], np.diff(firsts, append=len(own)))
+    is_known = most == np.diff(starts, append=len(keys))
+    return np.asarray((is_known | (np.bincount(run[is_fresh], minlength=len(starts)) == 0))[run])
