@@ -70,6 +70,8 @@ A block that a twin has had acknowledged says so, and a wiped hub reports none o
 
 Live runs and testers (models) found the rest. Two posts of one device in the same millisecond were a conflict, so a stamp now says that it is an arrival.
 `/safe-to-stop` went by a dead twin's last frame, and now waits for an echo. A revoked hub went on answering 202.
+`vicinal chaos --devices 50000` lost readings of 109 devices: after a cut, halves that were stored apart passed for one report, and the hub that would have sent the whole was wiped.
+A twin's acknowledgement now counts only if one block has a sensor's whole set.
 A window was first published unheard while one hub waited for the other, so nodes allow groups a second more.
 
 For a broker with two orders, a wider rule for copies was rejected: it would merge a bursty device's equal values. So was always leaving the dating to one hub,

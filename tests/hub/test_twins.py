@@ -71,6 +71,26 @@ def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_
     assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
 
 
+@pytest.mark.parametrize("lost", ["h1", "h2"])
+@pytest.mark.parametrize("lead_s", [0, 0.1, 0.3])
+def test_halves_that_were_stored_apart_are_reported_whole_though_a_hub_is_lost_after_the_cut(lost, lead_s):
+    """The one that is lost copies first, and so hands the other's half back to it."""
+    world = world_of()
+    world.is_cut, (stays,) = True, {*world.names} - {lost}
+    for hub, offset_s, value in zip(world.hubs.values(), (2.5, 3.5), (4, 8), strict=True):
+        hub.post(message("d0", time=START_S + offset_s, pm25=value), [])
+    world.run(8)
+    world.is_cut, other = False, world.hubs[stays]
+    read, other._read = other._read, lambda: None
+    world.run(lead_s)
+    other._read = read
+    world.run(0.5)
+    assert not world.hubs[lost].core.lacks_cover(world.hubs[lost].now, only_copies=True)
+    world.hubs[lost].kill(wipe=True)
+    world.run(5)
+    assert world.means() == {("d0", 1): 6}
+
+
 class Senders:
     """Each device sends once a window, in one of four ways, and a post is sent again until it gets 202."""
 
