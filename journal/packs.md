@@ -12,6 +12,17 @@ over 3 µs: the cost was that of running Python statements for each report, in a
 - From level 4, a `Share` carries packs, and peers' messages of over a packet are compressed.
 - A pack already was a row of `hot.db`, so no stored format changed.
 
+## Against the target
+
+**The target of 0.4 times was missed, as far as a busy machine can tell.** By `benchmarks/scale/steady.py`, in CPU µs a report for main processes and front ends, with no workers:
+
+| | ec1130d2, on HTTPS | 25ee1ddb | Ratio | Runs |
+|---|---|---|---|---|
+| 50,000 gateways | 136 | 86, on datagrams | 0.63 | One each, in turn, at loads of 42 and 25 |
+| 12,000 gateways | 154 | 137, on HTTPS (91c0265e) | 0.89 | One each, side by side |
+
+The last receipt of 50,000 came after 1.4 to 1.6 s, where it had taken 2.1 to 2.4.
+
 ## Each change by itself
 
 `benchmarks/scale/steady.py`: CPU µs a report in the main processes of three nodes, for 50,000 gateways of 8 sensors on datagrams, with Paxos
@@ -74,8 +85,8 @@ Zstandard's level −1 gave 90 B, and level 3 gave 83 for 1.0 µs. The totals we
 
 ## Checks
 
-`tests/node/test_plain_path.py` gives both paths the same spoiled batches, and compares receipts, packs, cells, clocks and statuses. Of 21 conditions taken out of the quick path in turn, it
-first missed four of the 20 tried: revocations, a newer plan, a change that was given up, and assignments. It now catches all. It has not been mutated again since statuses joined it.
+`tests/node/test_plain_path.py` gives both paths the same spoiled batches, and compares receipts, packs, cells, clocks and statuses. Conditions were taken out of the quick path in turn, 26 in all.
+The test at first missed five: revocations, a newer plan, a change that was given up, assignments and proofs. It was extended until it caught each.
 
 | Run | Result |
 |---|---|

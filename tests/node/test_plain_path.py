@@ -168,7 +168,7 @@ def spoiled(bench, file, random):
     }
     batch = bench.batch(file, random.choice([1] * 9 + [-9, 2, 30, 10**6]), **fields)
     report = batch.reports[0]
-    match random.randrange(14):
+    match random.randrange(16):
         case 0 | 1 | 2:
             batch = replace(batch, reports=list(mutants(report, random.random(), 1))[-1:])
         case 3:
@@ -193,7 +193,10 @@ def spoiled(bench, file, random):
             batch = replace(batch, newest=2, newest_made_s=random.choice([1.0, 1e10]))
         case 9:
             batch = replace(batch, guesses=[f"{batch.gateway} of {file.roster.gateway} is in kelvin"])
-        case 10:
+        case 10 | 11:
+            proof = random.choice([None, ChainProof(2)])
+            batch = replace(batch, plan=bench.lone.site.newest.number, proof=proof)
+        case 12:
             batch = list(mutants(encode(batch), random.random(), 1))[-1]
     return arrival(
         file, batch, waited_s=random.choice([0.0, 0.0, 4.0]), echo_age_s=random.choice([0, 0, 5.0])
