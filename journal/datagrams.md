@@ -114,17 +114,25 @@ Single runs of `benchmarks/scale/rows.py`, before the send budget. Nodes and loa
 | `many` | 8,000 | Datagrams | 1% | 2.77 s | 3.59 s | 0.002% | 3.5 |
 
 With the whole load on one core, it starved. One run with datagrams never confirmed its gateways' clocks, so all reports were still in the spools at its end. Another had 1.1% estimated, and one
-on HTTPS 8%. At this size intake is the fixed cost of small rounds, whatever the transport. The standard's own timers were not run under loss.
+on HTTPS 8%. At this size intake is the fixed cost of small rounds, whatever the transport.
+
+With the standard's 2 to 3 s in place of the learned timer, and the send budget, one `storm` of 8,000 with 1% lost had waits of 2.95 and 4.16 s, and 0.044% estimated.
+Hedges then do the rescuing. Its last receipts took up to 10.6 s, against 2.3.
 
 `benchmarks/scale/datagrams.py` times the socket, cipher and framing. A quick path for the usual envelope, with the token's check and the nonce each made once, took it from
 39 to 25 µs in one pair of runs, and from 28 to 25 in another. The floor is 13. Apart, `sendto` takes 5.1 µs, `recvfrom` 1.7, and the cipher 2.5 each way, and the rest is Python.
 `recvmmsg` and `sendmmsg` might save 2, so they were not built. A new context costs 115 µs.
 
-`vicinal chaos` passed with nine faults of datagrams and kills. It passed too with a roll from ec1130d2, with half of the gateways left on that release.
+`vicinal chaos` passed with nine faults of datagrams and kills. It passed twice with a roll from ec1130d2, with half of the gateways left on that release by a script
+outside the repository. The whole simulation passed 24 ordinary seeds before the send budget, and 14 of 15 `large` ones after it. At 329ae627, seed 113 with a spare and two cells
+failed: two nodes lost their disks within 10 s, and history was made again although the third had it. That looks like recovery and not datagrams, but was not traced.
+
+Repeating the live tests showed that a path which was never used passed for open, so that a block was not remembered (2 runs of 10; none of 24 since).
 [The review of the profile](checks/datagrams.md) was by a model that had not written it.
 
 ## Not done
 
+- `many` and `storm` at their full size, in turn with ec1130d2. `Shape(large=True)` is not yet drawn for random seeds.
 - No real network or NAT, but for [the national runs](where-the-time-goes.md). The bench counts the link's bytes over TCP only.
 - In a large site, a block that strikes under 0.1% of a cell's gateways, or ones on a slow link, makes one of their windows late.
 - `ranked_selector.py` stays. It lets HTTPS finish one cell while another is read, and its loss could not be measured on four cores. Datagrams are not ranked,
