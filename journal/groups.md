@@ -79,11 +79,23 @@ An outage counts only whole groups. In a demo that cut 180 adjacent devices with
 | 5,000, Mosquitto | 21 | 110,000 | Passed. The worst wait was 4.9 s |
 | 50,000, Mosquitto, beside a test suite | 11 | 952,000 | No verdict: the checker hung. Its record passed the mended checker, but its waits were lost |
 | 50,000, Mosquitto, the same seed | 18 | 951,000 | Passed. The worst wait was 10.0 s, and one window was first published with every device estimated |
+| 50,000, the same seed, once hubs were sooner safe to stop | 14 | 951,000 | **Failed** for 109 devices in one window; see below |
 | 3,000, Mosquitto | 3 `restore-all`, 2 `blackout`, 4 `hub-wipe` and 2 recuts | 48,000 | As the second |
+| 3,000, the same seed | 8, and 2 recuts | 48,000 | Passed |
 | 5,000, RabbitMQ with `mqtt.prefetch = 5000`, beside live tests | 13, and 2 recuts | 113,000 | Passed. The worst wait was 11.5 s |
+
+The failure: cut apart, each hub had stored a report with its half of a device's posts. After the cut, one copied the other's half and handed it back with its own, both marked as stored.
+So the other saw no need for a report, and the first was wiped before it made one. A hub now trusts that mark only if one block has a sensor's whole set.
+The same run passed 17 faults with another fix, which sent owed blocks without the mark. That one lost, as it did not cover three hubs.
 
 The checker tries every choice of windows for a device's readings. It let a refused post count in any later window, so a retired device gave it 2²⁶ choices. It also took two right answers for wrong:
 a refusal after the last window, and a part-filled window of a fast device that had itself left out a reading.
+
+## What is left
+
+- Outages count only whole groups, and `whatif` takes only gateways.
+- Hubs have not met `chaos --grey`, spares, zones, an archive or a wrong clock. Their chaos does not check bounds, versions or alerts.
+- The chart's hubs have been rendered, but have never run on a cluster.
 
 ## Formats
 
