@@ -83,6 +83,8 @@ about when the story did, which may explain both, but that was not traced. The l
 | 1, before the changes above | 9 of 12 | None | **Failed,** also on links of 256 kbit/s |
 | 2 | 13 of 13, after 2 to 12 s | None | **Failed:** 18 of 449 newest reads in one of two backlogs on 1 Mbit/s. The machine stalled for 4.7 s in that run, and it lacked the wait for a rival |
 
+`backlog-on-narrow-links` with 800 gateways on 2 Mbit/s (seed 4) had a worst wait of 7.7 s, but **failed:** 13 of 497 newest reads were refused. That is not traced.
+
 ## Left to do
 
 - Gateways whose reports are withheld, or stuck behind a path that drops large packets, are still called "connected but hearing no sensor".

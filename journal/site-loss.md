@@ -30,14 +30,23 @@ Spin then found a third history. A replica hears that no peer has lost anything,
 add that claim to the first one's, which is about to lapse. It needs an answer to outlive its sender's restart by the 4 s that a claim takes. The
 questions now time out sooner. That is an assumption about time, and the model states it.
 
+## Two lost disks got a floor too, and that was wrong
+
+At first a majority of claims was enough. Chaos seed 0 and simulation seed 113 then raised all history, and restated open alerts, beside a whole replica.
+In both, `kill-donor` killed a node seconds after it had caught up, and emptied another. The `blank` mark goes only up to 2 s after a catch-up, which is
+the likely reason that the first node claimed a loss. Now every replica must claim, so two lost disks get no floor, and the race above cannot occur. The model is of that case.
+
+Receivers were also told twice after a restore of all nodes, once for the restore and once for its floor. Such a floor now tells nobody.
+
 ## Cost
 
-Missed windows are filled in about 5 s later. Gateways send their whole spool again, as after a rebuild. A planned move of all nodes through backups
+Missed windows are filled in about 5 s later. A planned move of all nodes through backups
 raises the versions too, since the nodes cannot tell it from a loss.
 
 `vicinal chaos` has such a move, `restore-all`. Its checks now take the floor off every version, and check what readers were shown for going back.
 
 ## Not covered
 
+- Two disks that are emptied beside a survivor. `vicinal rebuild` gives those a floor.
 - Plain copies of old disks, and empty ones in the operator's own folder. Nothing on them shows the loss.
 - A second loss that also takes the first one's edit, with `apply --accept-loss`. It gets the same floor again.

@@ -84,9 +84,7 @@ RULES = {
     242: "an heir does without one survivor only if the leaver has its entry",
     243: "only a leaver that has not restarted stands in for a survivor in the catch-up",
     244: "and only for an heir that has not restarted",
-    251: "replicas that most have lost their disks wait for a floor",
-    252: "an answer about a claim lapses before its sender can lose its disk and claim again",
-    253: "it waits until they have its floor",
+    251: "replicas that have all lost their disks wait for a floor",
     254: "a floor covers only windows that a majority claim",
 }
 PROGRESS = 999
@@ -105,7 +103,7 @@ MODELS = {
     "votes": (191, 192, 193),
     "joint": (201, 202, 203, 204),
     "rebuild": tuple(range(231, 238)),
-    "floors": tuple(range(251, 255)),
+    "floors": (251, 254),
     "stop": tuple(range(211, 221)),
 }
 """Each model, and the rules that it can do without."""
@@ -114,7 +112,6 @@ SIZES = {"BALLOTS": 3, "RESTARTS": 1, "REGISTRARS": 4, "ENTRIES": 2, "MOVES": 1,
 SIZES_OF = {
     "stop": {"BALLOTS": 2, "RESTARTS": 2, "DATA": 1},
     213: {"RESTARTS": 3},
-    "floors": {"RESTARTS": 3},
     220: {"DATA": 2},
     "moves": {"BALLOTS": 2, "RESTARTS": 2},
     182: {"DATA": 3, "RESTARTS": 1},

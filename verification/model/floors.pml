@@ -1,11 +1,10 @@
-/* Three replicas lose their disks in any order, RESTARTS times in all, and each time know it. A disk comes back
+/* Three replicas all lose their disks, in any order, before any has caught up again, and know it. A disk comes back
    empty, or as it was at one backup. The chain outlasts them, as it does in the operator's folder.
 
    One window has closed, and gets DATA revisions, each with a value of its own. As in rebuild.pml, a trusted pair
    publishes one in a single step, and confirms a read. The nodes take up each floor at their own pace.
 
-   A replica's claim is the time of its loss. It makes none until 4 s after its start, by when its earlier answers
-   have lapsed. No read may show a lower serial than an earlier one, or another value
+   A replica's claim is the time of its loss. No read may show a lower serial than an earlier one, or another value
    for the same. */
 
 #include "sets.h"
@@ -14,7 +13,7 @@
 
 byte serial[3], value[3], floors[3];   /* on disk; `floors` counts those that the node has taken up */
 byte claim[3], owed[3], asked[3], over[3], trusted = 7;
-byte raised, until[RESTARTS + 1], losses, made, saved_serial, saved_value, read, read_value;
+byte raised, until[4], losses, made, saved_serial, saved_value, read, read_value;
 
 #define FLOOR(n) (((1 << floors[n]) - 1) * GAP)
 #define SHOWN(n) (serial[n] > FLOOR(n) -> serial[n] : FLOOR(n) + serial[n] % GAP)
@@ -31,9 +30,8 @@ byte raised, until[RESTARTS + 1], losses, made, saved_serial, saved_value, read,
             assert(WITHOUT != PROGRESS || !raised || serial[n] < GAP); \
             read = SHOWN(n); read_value = value[n] } \
     :: d_step { n != m -> FETCH(n, m); CLEAR(owed[n], m) } \
-    :: d_step { n != m && claim[n] && !owed[n] && !HAS(asked[n], m) && \
-                (floors[m] == floors[n] || (WITHOUT == 253 && floors[m] < floors[n]) || \
-                 (WITHOUT == 254 && floors[m] > floors[n])) -> \
+    :: d_step { n != m && losses == 3 && claim[n] && !owed[n] && !HAS(asked[n], m) && \
+                floors[m] >= floors[n] -> \
             SET(asked[n], m); PUT(over[n], m, claim[m] > until[floors[n]]) }
 
 #define UNMET(n) (COUNT(over[n]) + (claim[n] > until[floors[n]]) > 1 && WITHOUT != 251)
@@ -43,14 +41,13 @@ active [3] proctype node() {
 end:
     do
     FOR_PEER(0) FOR_PEER(1) FOR_PEER(2)
-    :: d_step { claim[n] && !owed[n] && asked[n] == (7 & ~BIT(n)) ->
+    :: d_step { losses == 3 && claim[n] && !owed[n] && asked[n] == (7 & ~BIT(n)) ->
             if :: !UNMET(n) -> claim[n] = 0; SET(trusted, n) :: else fi; asked[n] = 0; over[n] = 0 }
     :: d_step { !losses && serial[n] -> saved_serial = serial[n]; saved_value = value[n] }
-    :: d_step { losses < RESTARTS ->
+    :: d_step { losses < 3 && !claim[n] ->
             losses++; claim[n] = losses; serial[n] = saved_serial; value[n] = saved_value; floors[n] = raised;
-            owed[n] = 7 & ~BIT(n); asked[n] = 0; over[n] = 0; CLEAR(trusted, n);
-            if :: WITHOUT != 252 -> CLEAR(asked[0], n); CLEAR(asked[1], n); CLEAR(asked[2], n) :: else fi }
-    :: d_step { n == 0 && (BY_MOST > until[raised] || (WITHOUT == 254 && losses > until[raised])) ->
+            owed[n] = 7 & ~BIT(n); asked[n] = 0; over[n] = 0; CLEAR(trusted, n) }
+    :: d_step { n == 0 && ((claim[0] && claim[1] && claim[2] && BY_MOST > until[raised]) || (WITHOUT == 254 && losses > until[raised])) ->
             raised++; until[raised] = (WITHOUT == 254 -> losses : BY_MOST) }
     :: d_step { floors[n] < raised -> floors[n] = raised; asked[n] = 0; over[n] = 0 }
     od

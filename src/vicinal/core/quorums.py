@@ -55,6 +55,6 @@ class Quorum(NamedTuple):
         return sum(node in holders for node in self.nodes) >= self.writers
 
 
-def claimed_by_most(claims: Collection[int]) -> int:
-    """The highest number that a majority of the claims reach."""
-    return sorted(claims)[-majority(len(claims))]
+def floor_claimed(claims: Collection[int]) -> int:
+    """The highest number that a majority of the claims reach, or zero unless every replica makes one."""
+    return sorted(claims)[-majority(len(claims))] if all(claims) else 0

@@ -167,7 +167,7 @@ class NodeServices:
     rebuilt_before: Callable[[], int] = lambda: 0
     """The first window that has no such floor."""
     raises_floors: Callable[[], bool] = lambda: False
-    """Whether the site gives the cell a floor once most of its replicas have lost their disks."""
+    """Whether the site gives the cell a floor once all its replicas have lost their disks."""
     restored_s: Callable[[], float | None] = lambda: 0.0
     """`DiskMarks.restored_s`, or when all the site's disks were found empty. None until the node knows."""
     on_damage: Callable[[], None] = lambda: None

@@ -6,7 +6,7 @@ See `vicinal.results.versions`, and `vicinal.replication.recovery.floor_claim` f
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
-from vicinal.core.quorums import claimed_by_most
+from vicinal.core.quorums import floor_claimed
 from vicinal.core.timing import FOREVER
 from vicinal.site.chain import Chain
 from vicinal.site.pool import Rebuild
@@ -39,7 +39,7 @@ def awaiting(chain: Chain, claims: Claims) -> dict[str, list[int]]:
         cell: [given[node].get(cell, 0) if node in given else FOREVER for node in chain.cell(cell).replicas]
         for cell in sorted(set[str]().union(*claims.values()).intersection(chain.membership.replicas))
     }
-    return {cell: each for cell, each in ends.items() if claimed_by_most(each) > chain.rebuilt_before(cell)}
+    return {cell: each for cell, each in ends.items() if floor_claimed(each) > chain.rebuilt_before(cell)}
 
 
 def floors_due(chain: Chain, claims: Claims) -> tuple[Rebuild, ...]:
@@ -47,8 +47,8 @@ def floors_due(chain: Chain, claims: Claims) -> tuple[Rebuild, ...]:
     due = defaultdict[tuple[int, int], list[str]](list)
     for cell, ends in awaiting(chain, claims).items():
         if FOREVER not in ends:
-            due[claimed_by_most(ends), next_floor(chain, [cell])].append(cell)
+            due[floor_claimed(ends), next_floor(chain, [cell])].append(cell)
     return tuple(
-        Rebuild(tuple(cells), float(chain.timing.start_s(end)), serial)
+        Rebuild(tuple(cells), float(chain.timing.start_s(end)), serial, restored=True)
         for (end, serial), cells in due.items()
     )

@@ -32,13 +32,15 @@ class Move(msgspec.Struct, frozen=True, omit_defaults=True):
         return Move(self.heir, sources, self.second, self.leaver if self.leaver in sources else "")
 
 
-class Rebuild(msgspec.Struct, frozen=True):
+class Rebuild(msgspec.Struct, frozen=True, omit_defaults=True):
     """These cells lost most replicas, which until `until_s` may have acknowledged and published anything."""
 
     cells: tuple[str, ...]
     until_s: float
     serial: int
     """The floor of the windows that had closed by then. See `vicinal.results.versions`."""
+    restored: bool = False
+    """Whether all were restored or emptied. Their own notes then tell the receivers and the gateways."""
 
 
 class Pool(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -171,8 +171,9 @@ class Dispatcher:
                     if self._webhooks and isinstance(alert, Alert) and alert.dropped
                 }
                 rebuilt = {
-                    cell: site.rebuilt_before(cell)
+                    cell: site.timing.window_at(each.until_s)
                     for each in site.newest.pool.rebuilds
+                    if not each.restored
                     for cell in each.cells
                 }
                 self._snapshot = Snapshot(now_s, status, recent, views, 0.0, dropped, rebuilt)

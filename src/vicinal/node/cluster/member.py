@@ -277,7 +277,7 @@ class Member:
     def _outages(self) -> list[Period | None]:
         rebuilds = (each for each in self.node.site.newest.pool.rebuilds if self._cells.keys() & each.cells)
         return [
-            *((0.0, each.until_s) for each in rebuilds),
+            *((0.0, each.until_s) for each in rebuilds if not each.restored),
             self.chain.superseded,
             *(cell.outage() for cell in self._cells.values()),
         ]

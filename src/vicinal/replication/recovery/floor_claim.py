@@ -1,7 +1,7 @@
-"""Keeps a cell from giving a version to a second value, once most of its replicas have lost their disks.
+"""Keeps a cell from giving a version to a second value, once all its replicas have lost their disks.
 
 A replica that has lost its disk *claims* the windows before its voting floor, since its old disk may have
-voted on them. Where a majority claim a window, a value that readers have seen may be on no disk. So the
+voted on them. If all claim some, a value that readers have seen may be on no disk. So the
 claimants do not count as caught up until the chain gives those windows a serial floor, as after a rebuild,
 and every replica has that. See `vicinal.site.floors`.
 
@@ -14,7 +14,7 @@ from contextlib import suppress
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.quorums import claimed_by_most
+from vicinal.core.quorums import floor_claimed
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import NodeServices, ReplicaConfig
 from vicinal.replication.messages import Heartbeat, Hello
@@ -74,7 +74,7 @@ class FloorClaim:
         async with asyncio.timeout(ASK_S):
             said = [await self._peers.ask(peer, hello, Heartbeat) for peer in config.donors[1]]
         claims = [own, *(each.lost_before for each in said), *[0] * (len(config.peers) - len(said))]
-        return claimed_by_most(claims) <= floored and all(each.rebuilt_before >= floored for each in said)
+        return floor_claimed(claims) <= floored and all(each.rebuilt_before >= floored for each in said)
 
     def _has_lost(self) -> bool | None:
         """Whether the cell had run before this disk was empty or restored. None until that is known."""
