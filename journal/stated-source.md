@@ -51,3 +51,10 @@ An alert ends when it would have cleared without it, but as `withdrawn` unless t
 
 The second rule is narrow on purpose. A factor of 7, or eight gateways, is still taken for the air. Its first form, which also asked for 0.4 of the network's scatter, lost the patch again in one of three towns.
 False flags in `benchmarks.screening`, and all flags in two real recordings, are unchanged.
+
+## On fresh seeds, and what is left
+
+At d238f272, the board from seed 31000000 held over all estimates in all 305 runs of the campaign's first round, `unseen`, `stories` and `worst`. One fire of triple strength missed for a kind and scope (31005006).
+Its 30 national runs held too, and one young network of 300 missed for a kind and scope, as before. The campaign's other nine rounds were not run.
+
+Two NaN warnings were once seen in `kriging/baselines.py` and `history.py`. Neither the whole suite nor 532 random histories with gaps, leaps, forgetting and restores showed them again, so nothing was changed.

@@ -7,4 +7,5 @@
 - **Fix:** A reversal takes nothing back until it is 2.5 times a step that cannot be found. A district's lower end has the usual error, up to the size of the weather before the outage.
 - **Regression of the fix:** With that error in full, the demo's alert came a window late, which `test_demo.py` showed. The step's own slack now counts toward it, so a large step has none.
 - **Cost:** None that the scoreboard shows. 120 fresh towns held, from seed 27200000.
-- **Test:** Both seeds, in `tests/estimator/test_stories.py`.
+- **A third case:** Of 50 fresh towns of `stay`, 27400000 held 91% at 0.95, before these fixes too. Its step seemed about a tenth smaller than it was. Sensors now have a typical move more beside a step that was found. 60 more fresh towns then held. The scoreboard was not run after that.
+- **Test:** All three seeds, in `tests/estimator/test_stories.py`.

@@ -91,6 +91,8 @@ class LastingErrors:
         """(scopes, 2, KNOTS, targets), on the model's scale."""
         members, error = self._members, SLACK * KNOT_Z[:, None] * np.sqrt(field.variance)
         found = np.array([stays.step + stays.sure * error] * 2)
+        # Weather that went the other way can hide a typical move's worth of a step that was found.
+        found[SENSOR] += stays.sure * stays.moved / steps.UNFOUND
         if members.spec.transform == "root":
             # Smoke rises unevenly, which swells the errors. Summed, they would hold back its alert.
             # So they count only up to `moved`, which the weather before the outage limits.
