@@ -107,3 +107,5 @@ No run has had real nodes behind 250,000 devices.
 - LoRaWAN, batches of several devices or times, and messages with a changing text take the parser.
 - Undated messages that no hub could date cannot be released, as a gateway's can.
 - `replay` makes groups' reports with `Aggregator`.
+- `vicinal chaos --devices 50000 --minutes 7 --seed 1` failed once in 952,000 messages: an undated post whose retry got 422 counted in the next window.
+  Its first attempt probably waited at a paused hub, and was read after `WAKING_S`. That is not verified. A hub should refuse such posts until its sockets are drained.
