@@ -65,7 +65,7 @@ loop would be held to 28 reads a second each. At 167 reads a second, in one run 
 | Point | 1,962 (295) | 16, 26 | 460 (238) | 21, 39 |
 
 In `vicinal bench --light`, at 40,000 sensors and 500 reads a second, all CPU went from 3.69 to 3.41 core-seconds a window, the median from 10 to 19 ms, and the p99 from 27 to 46.
-That is one run each, of 90 s on three shared cores, and it includes the release's other changes. **The aim of 0.6 times was missed**, and the gain is within the noise, for twice the wait. `GATHER_S` in `quorum.py` is the one place to take it back.
+That is one run each, of 90 s on three shared cores, and it includes the release's other changes. **The aim of 0.6 times was missed**, and the gain is within the noise, for twice the wait. So the tick was put back as it was. The other figures here were taken with the longer one.
 
 **Not built:** `Cache-Control: max-stale`. In a sketch it saved little CPU, and `/v1/latest` already serves caches.
 

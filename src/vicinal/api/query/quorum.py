@@ -10,8 +10,10 @@ from vicinal.api.query.coalescer import Coalescer
 from vicinal.replication.store import Claim
 from vicinal.schema.upstream import Upstream
 
-GATHER_S = 0.038
+GATHER_S = 0.017
 """The longest that a read waits for others to share its round, which costs as much as ten reads."""
+CELL_GATHER_S, GATHER_S_MAX = 0.0015, 0.045
+"""A node with more cells has less processor to spare, so its reads wait this much longer for each."""
 HEDGE_S = 0.02
 TIMEOUT_S = 0.3
 SHUN_S = 2.0
@@ -30,7 +32,9 @@ class Quorum:
         self._lagged_s: dict[str, float] = {}
         """When each node last gave no answer where the others did."""
         self._orders: dict[tuple[str, ...], list[str]] = {}
-        self.rounds: Coalescer[Claim, bool] = Coalescer(self._round, GATHER_S)
+        cells = sum(name in cell.replicas for cell in catalog.site.newest.cells)
+        gather_s = min(GATHER_S + CELL_GATHER_S * max(cells - 1, 0), GATHER_S_MAX)
+        self.rounds: Coalescer[Claim, bool] = Coalescer(self._round, gather_s)
         self.confirm = self.rounds.join
         """Whether a majority held exactly what the claim says, after this call."""
 
