@@ -38,6 +38,9 @@ the likely reason that the first node claimed a loss. Now every replica must cla
 
 Receivers were also told twice after a restore of all nodes, once for the restore and once for its floor. Such a floor now tells nobody.
 
+Seed 9104 with `--fault restore-all` then told nothing twice, but **failed** on 21 refused reads of history. Under a floor, missed windows are refused until they are
+filled in, and the nodes had already called themselves caught up. They no longer do.
+
 ## Cost
 
 Missed windows are filled in about 5 s later. A planned move of all nodes through backups

@@ -245,7 +245,7 @@ class HeldCell:
         return CellStatus(
             cell=self.config.cell,
             majority=replica.majority(),
-            caught_up=replica.voting.caught_up,
+            caught_up=replica.voting.caught_up and not replica.gaps.readable.unbroken_from,
             catch_up_done=replica.repair.fetched,
             catch_up_total=replica.repair.to_fetch,
             newest_window=newest if newest >= 0 else None,

@@ -22,6 +22,7 @@ class CellStatus(msgspec.Struct, frozen=True):
     majority: bool
     """Whether this node and a peer that it can hear may vote on the current window."""
     caught_up: bool
+    """After a rebuild or a restore of all nodes, only once the missed windows can be read too."""
     catch_up_done: int
     catch_up_total: int
     """Windows fetched, and windows to fetch."""
