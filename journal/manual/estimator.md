@@ -5,7 +5,7 @@ These passages give in full what [the manual's page](../../docs/estimator.md) sh
 This page says how a silent sensor gets its mean and bound. [Accuracy](../../docs/accuracy.md) says how good they are. Distances
 are measured in the network's own spacing, so any kind and window length works without tuning.
 
-- **The everyday error** is measured, by hiding live sensors in holes like the real ones. [The likely range](../../docs/estimator.md#the-likely-range) is mostly this part.
+- **The everyday error** is measured, by hiding live sensors in holes like the real ones. [The likely range](#the-likely-range) is mostly this part.
 - **The worst thing that nothing has ruled out** is [an unseen source or front](../../docs/estimator.md#room-for-an-unseen-source), [a step or an edge](../../docs/estimator.md#sharp-edges), or [a sensor's habit](../../docs/estimator.md#what-a-sensor-has-of-its-own).
   These do not add up. A bound has room for the greatest, and in an outage that is most of its width.
 
