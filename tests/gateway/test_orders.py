@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.node.changing import ChangingTier, exact_throughout, level
-from tests.node.tier import TIMING
+from tests.node.tier import TIMING, until
 from tests.site.cities import vicinal
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
@@ -86,6 +86,10 @@ def test_after_all_three_nodes_are_restored_gateways_send_what_the_backup_lacks(
         shutil.rmtree(tier.data(node))
         vicinal("restore", tier.root / node, backup, "--node", node, "--data", tier.data(node))
     tier.start()
+    # No node kept its disk, so they wait for the operator.
+    until(
+        lambda: all(any("vicinal apply" in each for each in tier.problems(name)) for name in tier.processes)
+    )
+    vicinal("apply", tier.site.path)
     tier.ready()
-    vicinal("apply", tier.site.path)  # No node kept its disk, so they wait for the operator.
     exact_throughout(tier.client(), sensor, first, end)
