@@ -55,3 +55,48 @@ cut the main process. Each node also sent its peers 22 MB a window, where its re
 
 At 800 gateways on one busy machine, one run of six windows: reports were in after 0.05 s, and Paxos and the read took 0.04 s. Building took 0.05 s with no
 gateway dead, 0.52 s in an outage's first window, and 0.23 to 0.33 s after it. There the wait is the estimator's.
+
+## With datagrams and packs
+
+**At d9b98222 it collapsed,** from the cold start on, and was stopped after five minutes. One node had read 3.2 million datagrams, shed 3.0 million as stale,
+and stored 58,000 reports. Gateways that heard nothing sent seven datagrams a window. [The datagrams' journal](datagrams.md) has the cause and the cure.
+
+**At 04f288dd it converged, and still failed.** One run; [its record](runs/national-with-datagrams.json).
+
+| | c27dbd8c | 04f288dd | Target |
+|---|---|---|---|
+| Median wait | 9.7 s | 5.5 s, or 2.7 times the limit | |
+| Worst wait | 41.6 s | 31.0 s | 8 s |
+| Cells' windows later than 15 s | 124 of 1,080 | 37 of 1,350 | None |
+| Live sensors first published unheard | 73% | 0.74% | 0.1% |
+| A district's read: median, 99th percentile, failed | 3.1 s, 11.4 s, 15% | 0.11 s, 10.0 s, 1.7% | |
+
+The observers' last reading came before the backlog had drained, so 54,658 results lacked readings that had been sent on time, and 108 lacked late ones. Every example but those 108 was of the window in which 18,750 dead gateways
+returned, 30 s before the end. Two minutes later all seven examples that were looked up had been revised, and that window had 8 of two million sensors with no reading, against 3 in the next.
+That is a spot check, and not the observers'.
+
+| Seconds after the close, in the median window before any fault | Half of the cells | 90% | Last | Worst window | Last, with a zone lost |
+|---|---|---|---|---|---|
+| Reports gathered | 2.55 | 3.41 | 4.65 | 10.98 | 8.61 |
+| Block built | 3.11 | 4.68 | 6.03 | 12.13 | 11.43 |
+| Chosen by Paxos | 3.85 | 4.91 | 6.16 | 14.08 | 12.38 |
+| Read whole | 4.33 | 5.63 | 7.02 | 14.49 | 15.96 |
+
+| Share of the nodes' time, before any fault | Main | Front ends | Workers | Reads | Tunnel and others | Softirq | Stolen | Waiting for disk | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Until 90% were read | 28% | 0% | 11% | 10% | 15% | 4% | 8% | 0% | 24% |
+| Whole windows | 21% | 0% | 8% | 9% | 12% | 3% | 7% | 0% | 39% |
+
+With a zone lost, a third of the machines are idle by force, and the nodes in all were 33% idle. So the survivors were full.
+
+**The last cells.** Before any fault they fell behind while building in five windows of ten, mostly in the cells with thousands of dead gateways, and while gathering in four.
+With the zone lost it was gathering in four of six, always on one node, which was 10% idle. The worst windows of all were of one group of nodes, and lost 13 and 22 s between being built and being chosen.
+The 31 s window closed as the zone was killed. Why its vote took so long is not traced.
+
+**What stands in the way.**
+
+- The main process takes 4.2 core-seconds a window here, or 250 µs for each report that it takes, against 78 µs on loopback with no workers or readers. It has one thread, so gathering cannot be
+  quicker than that. The difference has not been profiled on these machines: the profiler's output was lost with the run that collapsed.
+- The read process takes 1.8 core-seconds a window for 33 reads a second and one observer, against a limit of 0.05.
+- Packets still take 15% of the machines. Nodes send 265 MB a window between zones, or 18 MB each.
+- A lost zone leaves no slack, so any backlog then makes windows late.
