@@ -272,3 +272,19 @@ def test_reports_that_together_pass_the_limit_of_sqlite_are_no_damage(files):
         reports.connection.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 1000)
         with pytest.raises(Unavailable, match="too big"):
             hot.reports(reports, BASE + 30)
+
+
+def test_a_history_file_that_can_only_be_read_is_remade_whole_at_the_next_write(files):
+    async def write():
+        store, revised = await SqliteStore.open(files.data_dir, CELL), value_of(BASE, 3)
+        try:
+            with closing(sqlite3.connect(files.history(BASE // SPAN).path)) as connection:
+                connection.execute("PRAGMA journal_mode = DELETE").fetchall()
+            with pytest.raises(Mended, match="its header is wrong"):
+                await store.commit([revised])
+            await store.commit([revised])
+            assert [await store.value(value.window) for value in VALUES] == [revised, *VALUES[1:]]
+        finally:
+            await store.close()
+
+    asyncio.run(write())

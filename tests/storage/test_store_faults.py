@@ -28,6 +28,9 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import NodeServices, ReplicaConfig
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import FOREVER, SPAN, StoredReport
+from vicinal.storage import damage
+from vicinal.storage.database import Database
+from vicinal.storage.files import CellFiles
 from vicinal.storage.store import SqliteStore
 from vicinal.storage.unreadable import Unreadables
 
@@ -196,6 +199,27 @@ def test_a_disk_that_fails_while_a_file_is_remade_costs_only_the_damaged_row(tmp
         calls[place[:4]].append(number)
     for numbers in list(calls.values())[share::SHARES]:
         mend(chance.choice(numbers), chance.choice(KINDS), chance.choice((0, 20, 10_000)))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_file_that_was_made_on_a_failing_disk_can_be_written(tmp_path, kind):
+    def create(first):
+        files = CellFiles(tmp_path / str(first), CELL)
+        file = files.history(1)
+        with (
+            pytest.MonkeyPatch.context() as patch,
+            failing_sqlite(disk := FailingDisk(files.folder, patch, first, kind, 1000)),
+            suppress(Damaged, Unavailable),
+        ):
+            damage.create(file, files.folder)
+        if file.path.exists():
+            Database(file, writable=True).close()
+        return disk.places
+
+    places = create(-1)
+    assert len(places) > 10
+    for first in range(len(places)):
+        create(first)
 
 
 @pytest.mark.parametrize(

@@ -194,7 +194,7 @@ def _write_label(connection: sqlite3.Connection, name: bytes) -> None:
 
 def finish_draft(connection: sqlite3.Connection, draft: Path) -> None:
     connection.execute("COMMIT")
-    connection.execute("PRAGMA journal_mode = WAL")
+    connection.execute("PRAGMA journal_mode = WAL").fetchall()  # A failed write shows only after the row.
     connection.close()
     sync(draft)
 

@@ -156,6 +156,7 @@ class Disk:
         if not wrong and number not in self._open:
             with suppress(FileDamaged):  # Several reads may have met the same damage.
                 history.verify(file, known)
+                Database(file, writable=True).close()  # Some damage to the header stops only a writer.
                 return {}
         self.unreadables.require_readable(file.path)
         self._fingerprints[number] = NO_FINGERPRINT
