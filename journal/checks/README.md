@@ -9,6 +9,7 @@ themselves have tests, but mostly no second reader. [judges.md](judges.md) cover
 [broker-queues.md](broker-queues.md) judges the tests of brokers' queues, and the twins of running means. [late-fixes.md](late-fixes.md) tests the testers' last fixes.
 [last-fixes-and-limits.md](last-fixes-and-limits.md) tests those that followed, and judges each known loss and wrong answer.
 [datagrams.md](datagrams.md) reviews the profile of datagrams, and [packs-and-reads.md](packs-and-reads.md) tests packs, batched reads and installs.
+[recovery-and-eased-checks.md](recovery-and-eased-checks.md) simulates recovery, and judges the checks and promises that changed since c27dbd8c.
 
 ## Wrong answers that remain
 
