@@ -1,0 +1,28 @@
+# Details behind docs/monitoring.md
+
+Passages that [the page](../../docs/monitoring.md) shortens or leaves out, in its order.
+
+`vicinal status SITE [--json]` asks every node, so it works while some are down. `SITE` may be a reader's bundle. It
+shows:
+
+- which nodes are down, catching up or without a majority;
+- each cell's newest window and its delay;
+- which gateways are silent and since when, and how many reports they have yet to deliver;
+- trouble with disks, clocks, settings, receivers or a credential's overlap that is about to end, and what to do about it;
+- how often recent bounds held the truth, both for hidden live sensors (`shadow`) and by late data.
+
+Each node measures its disk, its timers and its links, and names the cause of trouble with its remedy. `--json` has them as
+`vitals` and `diagnoses`.
+
+| Replicas | `vicinal_planned_cell`, `vicinal_majority`, `vicinal_readable`, `vicinal_caught_up`, `vicinal_catch_up_remaining_windows`, `vicinal_pending_reports`, `vicinal_archive_lag_seconds`, `vicinal_reports_stored_total`, `vicinal_reports_stored_plain_total` (the part that took the quick path: normally nearly all) |
+| Healing, for the whole site | `vicinal_under_replicated_cells`, `vicinal_moving_cells`, `vicinal_spares` |
+| This node | `vicinal_peer_up`, `vicinal_replica_up`, `vicinal_problems`, `vicinal_clock_offset_seconds` |
+| Hubs | `vicinal_hubs_in_trouble`: those that have a problem, or that the node has not heard for 30 s |
+| [Causes](../../docs/monitoring.md#causes) | `vicinal_cause`, `vicinal_disk_free_bytes`, `vicinal_disk_sync_seconds`, `vicinal_timer_lag_seconds`, `vicinal_peer_round_trip_seconds`, `vicinal_peer_loss_ratio`, `vicinal_peer_rate_bytes_per_second` |
+| Gateways | `vicinal_gateways`, `vicinal_silent_gateways`, `vicinal_silent_gateways_connected`, `vicinal_gateways_with_notices`, `vicinal_gateways_fallen_back`, `vicinal_gateway_backlog_reports` |
+| Bounds | `vicinal_coverage_ratio`, `vicinal_coverage_target_ratio`, `vicinal_coverage_samples`, `vicinal_estimator` |
+| Districts' newest `mean`, `lo` and `hi`, at 95% | `vicinal_district_pm25_micrograms_per_cubic_meter`, `vicinal_district_temperature_celsius`, `vicinal_district_noise_decibels` and so on; `vicinal_district_observed_ratio`, `vicinal_district_unknown` |
+| Alerts | `vicinal_alert_level` (0 none, 1 warning, 2 alert), `vicinal_alert_verdict`, `vicinal_alert_probability`, `vicinal_alert_average` |
+| Deliveries | `vicinal_receiver_up`, `vicinal_receiver_pending_messages` |
+| Reads | `vicinal_http_requests_total`, `vicinal_http_request_duration_seconds`, `vicinal_subscribers`, `vicinal_borrowed_answers_total` |
+| Overload | `vicinal_connections_shed_total`, `vicinal_slow_readers_dropped_total`, `vicinal_heavy_reads_waiting`, `vicinal_read_lag_seconds`, `vicinal_link_connections_total`, `vicinal_link_handshakes_total`, `vicinal_link_evictions_total`, `vicinal_link_datagrams_total`, `vicinal_link_datagrams_taken_total`, `vicinal_link_datagrams_shed_total` |

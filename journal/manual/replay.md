@@ -1,0 +1,33 @@
+# Details behind docs/replay.md
+
+Passages that [the page](../../docs/replay.md) shortens or leaves out, in its order.
+
+Both sort through temporary files in `TMPDIR`, so memory does not grow with the recording's length.
+
+| `--confidence` | That of the bounds, 0.95 by default |
+| `--likely` | Adds [the likely range](../../docs/results.md#the-likely-range) |
+
+| `--cell-sensors` | The size of cells, as in `vicinal init` |
+
+Scores are given for each phase and for these subsets, and a `!` marks one whose coverage falls short:
+
+- `all`: first-published results.
+- `silent`: those with no reading at all.
+- `mostly_dark`: districts with under half their readings.
+- `far`: those over two gateway spacings from a live sensor of their kind.
+- `revised`: later versions that are still not exact.
+
+## From Python
+
+```python
+from vicinal.core.timing import Timing
+from vicinal.replay.trial import score_replay
+from vicinal.synth.scenarios import build
+
+report = score_replay(build("front", gateways=100, minutes=15), Timing(), confidences=(0.8, 0.95))
+print(report.score("district", "pm25", confidence=0.95))
+```
+
+The source may be a `Scenario` or a `Recording`. In `vicinal.replay`, `run.Replay` yields each window's block and
+`trial.BlockScorer` scores blocks. `scorer.Scorer` checks Arrow tables, such as a client's, and `scoreboard.Scoreboard`
+scores another method's plain arrays.
