@@ -26,3 +26,15 @@ Each node measures its disk, its timers and its links, and names the cause of tr
 | Deliveries | `vicinal_receiver_up`, `vicinal_receiver_pending_messages` |
 | Reads | `vicinal_http_requests_total`, `vicinal_http_request_duration_seconds`, `vicinal_subscribers`, `vicinal_borrowed_answers_total` |
 | Overload | `vicinal_connections_shed_total`, `vicinal_slow_readers_dropped_total`, `vicinal_heavy_reads_waiting`, `vicinal_read_lag_seconds`, `vicinal_link_connections_total`, `vicinal_link_handshakes_total`, `vicinal_link_evictions_total`, `vicinal_link_datagrams_total`, `vicinal_link_datagrams_taken_total`, `vicinal_link_datagrams_shed_total` |
+
+Use `/readyz` for load balancers. It fails:
+
+- after any start, until the node has caught up, since its disk may be an old copy, and until it can read history;
+- while a cell's other replicas are heard, but none confirms this node's newest window;
+- while a cell has a majority, but its next window is over 15 s late;
+- if the node can read no cell at all.
+
+A sound node stays ready when one of its cells loses its other replicas, or when it restarts with a peer down, on a disk
+that is not empty or restored. It cannot catch up without that peer, so a rollout must wait for `/readyz?rollout=true`, which fails
+then too. In the answer, `failing_receivers` counts the receivers that alerts do not reach. Neither probe needs a token.
+`GET /v1/status` gives one node's own view, in which `now_s` is the agreed time unless `clock_agreed` is false.

@@ -31,3 +31,14 @@ print(report.score("district", "pm25", confidence=0.95))
 The source may be a `Scenario` or a `Recording`. In `vicinal.replay`, `run.Replay` yields each window's block and
 `trial.BlockScorer` scores blocks. `scorer.Scorer` checks Arrow tables, such as a client's, and `scoreboard.Scoreboard`
 scores another method's plain arrays.
+
+| `complete`, `in_recording` | The file has every result of the recording, and no others |
+| `well_formed` | Status, mean, bound, `observed`, confidence and version agree |
+| `none_failed` | No result is unknown with the reason `failed` |
+| `exact_is_true` | Exact results equal the truth, to one part in a million |
+| `counted_once` | No result has more readings than arrived |
+| `one_value`, `revised_for_cause`, `observed_rises` | A version has one value, a higher one has more readings, the estimate of an `overloaded` result or only another `suspect`, and `observed` never falls. A recording has no second value for a timestamp, which could lower it |
+| `late_replaces`, `nothing_lost` | The last version has every reading that arrived |
+
+that window. Results for which the recording lacks readings are left out. If the file has a result only as a revision,
+its first estimate cannot be scored, and `score` says so.
