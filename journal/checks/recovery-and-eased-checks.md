@@ -10,19 +10,19 @@ The whole simulation, on fresh seeds. None showed a loss or a wrong value. The r
 
 | Commit | Seeds | Result |
 |---|---|---|
-| a5678cf5 | 740100 to 740105 | **Three failed.** 740102 opened alerts a second time after `restore-all`. 740101 and 740104 are below |
+| a5678cf5 | 740100 to 740107 | **Three failed.** 740102 opened alerts a second time after `restore-all`. 740101 and 740104 are below |
 | 8622b6b5, with the narrower floor | 740102, and 113 with `large`, a spare and two cells | Both pass |
 | | 740101 and 740104 | **Both fail as before** |
-| | 740203 to 740218 | **740212 and 740215 failed,** as below. The 11 that are not `large` pass |
+| | 740203 to 740221 | **740212, 740215 and 740221 failed,** as below. The 12 that are not `large` pass |
 | | `large`, with `pause` and `kill` in turn (740301 to 740303), or `block-some-datagrams` and `pause` (740304, 740305) | Pass. Worst wait 1.9 s |
+| f638c1e8 | 740402 to 740429, those with remainders 2, 3 and 5 | All 15 pass |
 | c27dbd8c, given the same patience | 740301 to 740303, with the same faults | Pass. Worst wait 4.1 s |
 
-The protocol's simulation had no failure in 200 schedules from 7401000 at a5678cf5. Nor had it at 8622b6b5, in 60 each from 7402000 of the protocol, `--stops`,
-`--healing` and `--rebuilds`.
+The protocol's simulation had no failure in 200 schedules from 7401000 at a5678cf5. Nor had it at 8622b6b5, in 60 each from 7402000 of all seven suites.
 
 ## Open: a large site publishes before some gateways have failed over
 
-Four of nine fresh `large` seeds with drawn faults break the limit of 0.1% on needless estimates. A gateway's first replica dies, stops or pauses, and its next
+Five of ten fresh `large` seeds with drawn faults break the limit of 0.1% on needless estimates. A gateway's first replica dies, stops or pauses, and its next
 try comes after the nodes have stopped waiting. Its window is first estimated and then revised, so this is a delay.
 
 | Seed | Fault | The next try, in s after the close | Worst wait in that kind of fault |
@@ -31,6 +31,7 @@ try comes after the nodes have stopped waiting. Its window is first estimated an
 | 740104 | `pause` | 3.0 | 1.9 |
 | 740212 | `kill-in-catch-up`, `stop` | 2.1 | 2.1, 1.8 |
 | 740215 | `replaced-returns` | 2.3 or 3.1 | 2.5 |
+| 740221 | `replaced-returns` | Not traced | |
 
 The likely cause is that nodes wait for a datagram's usual hedge, 1.5 s. A gateway takes 3 s if it has fallen back to HTTPS, and longer than 1.5 s if its receipts were slow or its send budget
 is spent. Once the others have hedged, it no longer stands out as a broken path, for which c27dbd8c waited. That is not proved: mixing the two transports on purpose did not
@@ -62,4 +63,5 @@ reproduce it. c27dbd8c has no datagrams, so these seeds cannot run there. Treat 
 | `test_history.py` has 720 GB for 432 | A real cost: the cache is planned at 5 bytes a value, not 3 |
 | `archive/test_live.py` waits for `/readyz?rollout=true` | Gentler, as a rollout is |
 | The whole simulation draws four kinds of datagram faults | Stricter, but an old seed now draws other faults |
+| `test_orders.py` runs `apply` before it waits for the catch-up (b1b66ba1) | It follows a real change: restored nodes no longer call themselves caught up before `apply`. The data is judged as before, and `status` must now ask for `apply`. It passed once here |
 | All others | Follow packs and new names, or add cases |
