@@ -18,7 +18,7 @@ from scipy.spatial import KDTree
 
 from benchmarks.accuracy.cases import TIMING, Case, in_parallel
 from benchmarks.accuracy.tables import show
-from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, DERIVED_FROM, Kind
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, DERIVED, DERIVED_FROM, Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.scoreboard import Score

@@ -21,12 +21,12 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from vicinal.core.city import City
-from vicinal.core.grouping import grouped
-from vicinal.core.hub_list import Group, HubLists, HubTerm
-from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
-from vicinal.core.report import Outcome, Receipt, decode_report, received_counts
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.reports.report import Outcome, Receipt, decode_report, received_counts
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.hub import service
 from vicinal.hub.nodes import Nodes

@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay
 from vicinal.site.places import located

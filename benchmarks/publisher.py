@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher

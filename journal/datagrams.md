@@ -44,7 +44,7 @@ others, inside the grace that nodes learn anyway. The pauses then double, which 
 ## A block
 
 Silence may be a dead node or a blocked port, so the hedge goes to the second replica over HTTPS, which serves for both. A node cannot tell a block from
-a power cut. So both ends work out the same time (`core/hedging.py`): 0.25 s in a small site, 1.5 s at 50,000 gateways, and more if receipts are slow. Nodes wait
+a power cut. So both ends work out the same time (`core/reports/hedging.py`): 0.25 s in a small site, 1.5 s at 50,000 gateways, and more if receipts are slow. Nodes wait
 for that and 0.2 s, but only in a window that lacks over 0.1% of the expected gateways. In a small site that is the old least grace.
 
 The simulation shows that each half is needed. With `block-datagrams`, no sensor goes unheard. With either of the mutants `hedges-go-as-datagrams-too` and

@@ -20,7 +20,7 @@ Reasons that shaped them:
 
 ## Kinds
 
-Three kinds were hard-coded in 47 files. `core/kinds.py` now has one table. Channel 3 was stored as noise's Leq, so
+Three kinds were hard-coded in 47 files. `core/quantities/kinds.py` now has one table. Channel 3 was stored as noise's Leq, so
 no kind has code 3, and new kinds begin at 4. Other Leq channels are the code plus 32. That lets `is_leq` and
 `kind_of` work on arrays without the table, and keeps the order of old district rows. Numbering channels
 as they are defined was the alternative, but every reader of a block would then need the site's table first.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.signs import is_sign
+from vicinal.core.hints.signs import is_sign
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
 
 
 @pytest.mark.parametrize(

@@ -21,8 +21,8 @@ from benchmarks.accuracy import batch
 from benchmarks.accuracy.cases import BUILDERS, TIMING
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
-from vicinal.core.channels import is_leq
-from vicinal.core.events import whole_rooms
+from vicinal.core.bounds.events import whole_rooms
+from vicinal.core.quantities.channels import is_leq
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Replay

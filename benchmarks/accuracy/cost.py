@@ -14,7 +14,7 @@ import numpy as np
 
 from benchmarks.accuracy.cases import TIMING
 from benchmarks.accuracy.tables import show
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.replay.run import Replay
 from vicinal.synth.scenarios import build
 

@@ -13,7 +13,7 @@ from scipy.spatial import KDTree
 from benchmarks.accuracy.cases import TIMING, in_parallel
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE, play
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.recording.source import window_range
 from vicinal.replay.scoreboard import SILENT
 from vicinal.synth.city import REMOTE_DISTRICT

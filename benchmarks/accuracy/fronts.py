@@ -17,7 +17,7 @@ from benchmarks.accuracy import batch
 from benchmarks.accuracy.cases import BUILDERS, TIMING
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import play
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.recording.source import Source, window_range
 
 GATEWAYS, MINUTES = 200, 30

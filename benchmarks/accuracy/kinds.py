@@ -23,7 +23,7 @@ from benchmarks.accuracy.averages import Lossy
 from benchmarks.accuracy.cases import TIMING
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame, window_range

@@ -8,8 +8,8 @@ from dataclasses import replace
 
 import numpy as np
 
+from vicinal.core.sensors.traits import mean_periods_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s
 from vicinal.recording.source import Frame
 from vicinal.synth.country import Country, Network
 

@@ -17,8 +17,8 @@ from benchmarks.accuracy import national
 from benchmarks.accuracy.cases import in_parallel
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE, play
-from vicinal.core.events import strength
-from vicinal.core.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.bounds.events import strength
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.timing import Timing
 from vicinal.estimator.plume.room import RISE_S
 from vicinal.estimator.plume.unseen import SLOW

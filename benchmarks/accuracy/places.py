@@ -23,9 +23,9 @@ from benchmarks.accuracy.excerpt import PARTS, Excerpt
 from benchmarks.accuracy.real import TRIALS
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import ALL_CONFIDENCES, KEPT_CONFIDENCE
-from vicinal.core.estimates import Reason
-from vicinal.core.layout import Layout
-from vicinal.core.places import geocentric_m
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.places.interpolator import Interpolator
 from vicinal.places.kriging import VARIOGRAMS

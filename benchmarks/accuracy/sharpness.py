@@ -29,7 +29,7 @@ from benchmarks.accuracy.cases import FIRES
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE
 from benchmarks.accuracy.widening import Bounds
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.replay.scoreboard import FAR, MOSTLY_DARK, SILENT
 from vicinal.replay.scoring.verdict import COVERAGE_SLACK
 

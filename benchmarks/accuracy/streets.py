@@ -15,8 +15,8 @@ import numpy as np
 
 from benchmarks.accuracy import batch, unseen
 from benchmarks.accuracy.cases import BUILDERS
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.kinds import CHANNELS, LEQ, Kind
+from vicinal.core.quantities.kinds import CHANNELS, LEQ, Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Source
 from vicinal.replay.run import Replay

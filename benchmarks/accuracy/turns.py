@@ -15,7 +15,7 @@ from benchmarks.accuracy.cases import BUILDERS, TIMING, in_parallel
 from benchmarks.accuracy.tables import show
 from benchmarks.estimator.runs import Run, reduce
 from benchmarks.estimator.trial import CHANNELS, CONFIDENCES, records, summarise
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.engine import Estimator
 
 STORIES = [

@@ -21,8 +21,8 @@ from benchmarks.accuracy import batch
 from benchmarks.accuracy.cases import TIMING
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import ALL_CONFIDENCES, CONFIDENCES, KEPT_CONFIDENCE, play
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, Source, window_range

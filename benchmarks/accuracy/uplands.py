@@ -14,7 +14,7 @@ import numpy as np
 from benchmarks.accuracy.cases import in_parallel
 from benchmarks.accuracy.tables import show
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay
 from vicinal.replay.scoring.verdict import COVERAGE_SLACK

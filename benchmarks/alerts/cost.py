@@ -21,8 +21,8 @@ import numpy as np
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
-from vicinal.core.layout import Layout
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.spread import NORMAL_CURVE
+from vicinal.core.settings.layout import Layout
 from vicinal.node.alerting.disk import LocalHistory, LocalReads
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value

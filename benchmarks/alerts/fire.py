@@ -23,8 +23,8 @@ from pathlib import Path
 
 import numpy as np
 
-from vicinal.core.kinds import Kind
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.recording.writer import write_recording

@@ -18,7 +18,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from benchmarks.accuracy.cases import TIMING, Case, in_parallel
 from vicinal.alerts.state import LEVELS, Event, decode
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.replay.run import Replay
 from vicinal.replay.scoring.truth import ResultNumbering
 

@@ -32,7 +32,7 @@ import uvloop
 from scipy.spatial import KDTree
 
 from vicinal.api.query.catalog import Catalog
-from vicinal.core.places import geocentric_m
+from vicinal.core.sensors.places import geocentric_m
 from vicinal.places.interpolator import Interpolator
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec

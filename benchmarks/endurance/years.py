@@ -20,7 +20,7 @@ from vicinal.admin.changes import work_out
 from vicinal.admin.client import connected
 from vicinal.admin.dating import dated_header
 from vicinal.admin.request import Request
-from vicinal.core.configuration import Mute
+from vicinal.core.settings.configuration import Mute
 from vicinal.core.timing import DAY_S, Timing
 from vicinal.live.signals import interrupt_on_termination
 from vicinal.node.messages.cluster import Learn

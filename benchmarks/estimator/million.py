@@ -21,7 +21,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.accuracy.cases import in_parallel
 from benchmarks.accuracy.tables import show
 from benchmarks.estimator.runs import Run, reduce
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
 from vicinal.live.scenario import Scene, substation

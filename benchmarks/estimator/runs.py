@@ -8,9 +8,9 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.accuracy.varied import scenarios as varied
-from vicinal.core.estimates import Observations
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.estimates import Observations
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import Source

@@ -18,8 +18,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.estimator.runs import Run, load
-from vicinal.core.estimates import Estimates
-from vicinal.core.kinds import LEQ
+from vicinal.core.bounds.estimates import Estimates
+from vicinal.core.quantities.kinds import LEQ
 from vicinal.estimator.engine import Estimator
 
 CONFIDENCES = np.array([0.8, 0.9, 0.95, 0.99])

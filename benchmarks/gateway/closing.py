@@ -4,9 +4,9 @@ import time
 
 import numpy as np
 
-from vicinal.core.kinds import Kinds
-from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, find_faults
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import decode_report
+from vicinal.core.reports.reportcheck import RosterFacts, find_faults
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.synth.scenarios import build

@@ -15,9 +15,9 @@ from pathlib import Path
 
 import numpy as np
 
-from vicinal.core.kinds import LEQ, Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.spread import normal_half_width, offsets_at
+from vicinal.core.bounds.spread import normal_half_width, offsets_at
+from vicinal.core.quantities.kinds import LEQ, Kinds
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message

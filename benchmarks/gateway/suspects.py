@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import decode_report
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.synth.scenarios import build

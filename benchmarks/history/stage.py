@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.archive.tables.blocks import compressed, decompressed
-from vicinal.core.archive_settings import ArchiveSettings
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.timing import SPAN, Timing
 from vicinal.replay.run import Replay, usual_workers
 from vicinal.replication.store import ID_BYTES, Value

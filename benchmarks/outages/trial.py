@@ -7,11 +7,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from benchmarks.accuracy.cases import TIMING, Case
-from vicinal.core.channels import is_leq
-from vicinal.core.estimates import Reason
-from vicinal.core.layout import Layout
-from vicinal.core.rules import DEFAULT_RULES
-from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.source import Source, kinds_of
 from vicinal.replay.gateways import sent_reports

@@ -15,7 +15,7 @@ import numpy as np
 from benchmarks.accuracy.cases import TIMING, Case, in_parallel
 from benchmarks.accuracy.tables import show
 from benchmarks.outages.trial import dark_in, every_report, publish, widths_of
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.publisher import Publisher
 from vicinal.publisher.whatif import had_they_died
 from vicinal.recording.source import kinds_of

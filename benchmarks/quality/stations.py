@@ -10,7 +10,7 @@ import numpy as np
 import typer
 from scipy.spatial.distance import cdist
 
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.quality.air import AirTable
 from vicinal.quality.days import HOURS, Day, Network
 from vicinal.quality.devices import DRIFTING

@@ -19,7 +19,7 @@ import msgspec
 import typer
 
 from vicinal.core.process import usable_cores
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool

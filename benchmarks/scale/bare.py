@@ -28,11 +28,11 @@ import numpy as np
 import typer
 from rows import TRIALS
 
-from vicinal.core import coap
-from vicinal.core.channels import has_leq
-from vicinal.core.estimates import Reason
+from vicinal.core.bounds.estimates import Reason
 from vicinal.core.process import usable_cores
-from vicinal.core.report import FORMAT, PLAIN_FORMAT, Batch, Outcome, Receipt, Report
+from vicinal.core.quantities.channels import has_leq
+from vicinal.core.reports import coap
+from vicinal.core.reports.report import FORMAT, PLAIN_FORMAT, Batch, Outcome, Receipt, Report
 from vicinal.gateway.uplink.http import CONNECT_S_MAX
 from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.live.harness import prepare

@@ -16,7 +16,7 @@ from pathlib import Path
 import typer
 import uvloop
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.live.harness import prepare
 from vicinal.node.ingest.datagrams import DatagramServer

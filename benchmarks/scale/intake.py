@@ -28,7 +28,7 @@ import uvloop
 from bare import record
 
 from vicinal.aio import together
-from vicinal.core.report import FORMAT, PLAIN_FORMAT, Batch, Report
+from vicinal.core.reports.report import FORMAT, PLAIN_FORMAT, Batch, Report
 from vicinal.core.timing import Timing
 from vicinal.live.deployment import in_groups
 from vicinal.live.harness import prepare

@@ -34,7 +34,7 @@ import typer
 import uvloop
 
 from vicinal.core.process import raise_file_limit, usable_cores
-from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report
+from vicinal.core.reports.report import FORMAT, Batch, Outcome, Receipt, decode_report
 from vicinal.live.harness import prepare
 from vicinal.node import node as central
 from vicinal.node.reads import ReadProcess

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.screening.faults import EXTENTS, LIES, inject
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import Source

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 
 OFFSET = (6.0, 60.0, 20.0)
 """A plain fault's size, for temperature, PM2.5 and noise."""

@@ -14,7 +14,7 @@ from experiments.jetstream.rig import JetStreamRig, OurRig
 from vicinal.chaos import faults, record, run
 from vicinal.chaos.record import Ask, Fault
 from vicinal.chaos.striker import Striker
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.live.signals import interrupt_on_termination
 
 RIGS = {"ours": OurRig, "jetstream": JetStreamRig}

@@ -22,7 +22,7 @@ from experiments.jetstream.server import WIRING, Wiring
 from vicinal.chaos.record import load_sent
 from vicinal.chaos.rig import MOST, Rig
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.live.deployment import in_groups
 from vicinal.replication.messages import Share
 from vicinal.site import paths

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, find_faults
+from vicinal.core.reports.report import decode_report
+from vicinal.core.reports.reportcheck import RosterFacts, find_faults
 from vicinal.node.workers.remap import in_range
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received

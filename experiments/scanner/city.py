@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import msgspec
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.live.harness import prepare
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.gateway_file import GatewayFile

@@ -10,9 +10,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from scipy.linalg.lapack import dpptrf
-from vicinal.core.channels import has_leq
-from vicinal.core.kinds import Kinds
-from vicinal.core.report import FORMAT, Report, part_type
+from vicinal.core.quantities.channels import has_leq
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import FORMAT, Report, part_type
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.site.auth.bearer import token_proof
 

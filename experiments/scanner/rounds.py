@@ -7,8 +7,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, find_faults
+from vicinal.core.reports.report import decode_report
+from vicinal.core.reports.reportcheck import RosterFacts, find_faults
 from vicinal.site.site import Site
 
 from columns import Scanner, Table, check

@@ -4,7 +4,7 @@
 - **How it showed:** An AQI of 155 was an exact 155 µg/m³, and 2 Pa was 2 dB.
 - **Cause:** Mapped JSON took a unit that it could not convert for none. SenML and files had two other tables, which
   disagreed on `F`, `ppb`, `kg/m3` and `dB(C)`.
-- **Fix:** `core/units.py` has one table, by dimension, and `conversion_of` converts to the kind's own unit or raises.
+- **Fix:** `core/quantities/units.py` has one table, by dimension, and `conversion_of` converts to the kind's own unit or raises.
   All inputs call it. A shared unit is passed over only if it fits another field, or plainly names a device. A `value`
   whose message names another quantity is refused too, as is a SenML humidity of up to 1 in `%`, which the RFC makes a
   ratio.

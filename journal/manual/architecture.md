@@ -80,7 +80,7 @@ blocks as it would a peer's, and a generation is replaced only by one that has a
 what the site's level allows, so two releases can share a site.
 
 **[Hubs](../../docs/hubs.md)** each hold the same set of readings, and report for hidden *groups* of neighbouring devices. The nodes take a group for a gateway, and either twin's
-report, so nothing fails over. Only screening takes each device by itself. See `hub/core.py` and `core/grouping.py`.
+report, so nothing fails over. Only screening takes each device by itself. See `hub/core.py` and `core/sensors/grouping.py`.
 
 **Outages** need no vote. Each live block records its cell's silent gateways, and readers group the records of all cells.
 

@@ -9,7 +9,7 @@ from vicinal.admin import apply, staleness
 from vicinal.admin.dating import dated_header
 from vicinal.admin.merging import note_if_current
 from vicinal.admin.request import Request
-from vicinal.core.archive_settings import ArchiveSettings
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.node.messages.cluster import News
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority

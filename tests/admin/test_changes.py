@@ -11,10 +11,10 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.admin.apply import _founding
 from vicinal.admin.dating import dated_header, work_out_in_time
 from vicinal.admin.request import Request
-from vicinal.core.configuration import District, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import Kind
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.configuration import District, SensorCalibration
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Contents

@@ -6,9 +6,9 @@ import pytest
 
 from tests.admin.copies import NOW_S, Operator, edit
 from tests.site.cities import grid_city
-from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.quantities.kinds import Ranges
+from vicinal.core.settings.configuration import Mute
 from vicinal.site import paths
 from vicinal.site.provisioning.create import create_site
 

@@ -12,8 +12,8 @@ from vicinal.admin.clocks import header_of
 from vicinal.admin.dating import _dated_mutes, dated_header
 from vicinal.admin.mutes import added
 from vicinal.cli.commands import mute as command
-from vicinal.core.configuration import Mute, TimeEntry
 from vicinal.core.errors import InputError
+from vicinal.core.settings.configuration import Mute, TimeEntry
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Contents, checked_header, pack_configuration, write_packed

@@ -12,9 +12,9 @@ from vicinal.admin import staleness
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.request import Request
 from vicinal.core import levels
-from vicinal.core.configuration import District, Mute
 from vicinal.core.errors import InputError
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import District, Mute
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import read_sensor_list
 from vicinal.site import paths

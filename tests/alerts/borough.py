@@ -7,12 +7,12 @@ import numpy as np
 
 from vicinal.alerts.state import Alert, Mark, decode
 from vicinal.alerts.views import Verdicts
-from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration, Mute, SharedSettings
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.layout import Layout
-from vicinal.core.places import Places
-from vicinal.core.report import FORMAT, Report
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import FORMAT, Report
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import CellConfiguration, Mute, SharedSettings
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import DAY_S, Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec

@@ -5,11 +5,11 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.town import START
 from vicinal.alerts.state import Alert, Mark, Verdict, decode
-from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec

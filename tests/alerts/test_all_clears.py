@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.alerts.borough import Borough
 from vicinal.alerts.state import Mark
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 
 SEEDS = range(int(os.environ.get("VICINAL_ALERT_SEEDS", 18)))
 """Each 18 cross every kind and timing of a rule with a district and a place."""

@@ -11,8 +11,8 @@ from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.areas import outline, shapes_of
 from vicinal.alerts.state import Level
 from vicinal.alerts.views import Views
-from vicinal.core.configuration import District
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import District
 from vicinal.core.timing import Timing
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site

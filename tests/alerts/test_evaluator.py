@@ -25,7 +25,7 @@ from vicinal.alerts import loader
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import Correction, Level, Verdict, decode
 from vicinal.core.errors import Damaged
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.block import Cause

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.rules import DEFAULT_RULES
 
 QUICK = edit(HAZE, average_s=10)
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.fleet import HAZE, Fleet, lacking, verdicts
 from tests.alerts.town import Cell
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule
 from vicinal.results.block import NO_STANDING
 
 SMOKE = DEFAULT_RULES[2]

@@ -8,7 +8,7 @@ import pytest
 
 from tests.alerts.town import HEAT, summary_of, town
 from vicinal.alerts.evaluator import Evaluator
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
 
 FILLING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps two days of windows")

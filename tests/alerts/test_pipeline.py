@@ -6,8 +6,8 @@ import numpy as np
 
 from tests.alerts.town import Cell, open_alerts
 from vicinal.alerts.state import Correction, Verdict, decode
-from vicinal.core.kinds import Kind
-from vicinal.core.rules import Rule
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.replay.run import Replay

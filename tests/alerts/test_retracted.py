@@ -14,7 +14,7 @@ from tests.alerts.town import HEAT
 from vicinal.admin.clocks import header_of
 from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.views import CorrectionView, Views
-from vicinal.core.configuration import TimeEntry
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.timekeeper import Timekeeper
 from vicinal.publisher.publisher import Publisher

@@ -1,8 +1,8 @@
 import pytest
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.site.alerts_file import keep, load, load_kept
 
 RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = 70\n'

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.alerts.fleet import Fleet, verdicts
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.rules import DEFAULT_RULES
 
 HEAT, SMOKE = DEFAULT_RULES[0], DEFAULT_RULES[2]
 

@@ -6,9 +6,9 @@ from msgspec.structs import replace as edit
 from scipy.spatial import KDTree
 
 from tests.alerts.fleet import HAZE, Fleet, verdicts
-from vicinal.core.configuration import CellConfiguration, Mute
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.settings.configuration import CellConfiguration, Mute
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.results.block import Doubt
 from vicinal.screening.buddy import BuddyCheck
 from vicinal.screening.doubts import Doubts

@@ -18,7 +18,7 @@ from vicinal.aio import Background
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import LOADED, Verdict, decode
 from vicinal.core.errors import Unavailable
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.node.alerting.disk import LocalHistory, LocalReads
 from vicinal.node.alerting.notifier import Notifier

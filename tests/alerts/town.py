@@ -7,10 +7,10 @@ import numpy as np
 
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import Level, decode
-from vicinal.core.city import City
-from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.spread import NORMAL_CURVE
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import SPAN, Timing
 from vicinal.results.block import Cause, DistrictRows, Heard, Summary, Suspects
 

@@ -1,7 +1,7 @@
 import pytest
 
 from tests.api.rig import DARK, REMOTE, Rig, W, small_city
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
 from vicinal.site.plan import Contents
 
 

@@ -17,9 +17,9 @@ import numpy as np
 from tests.publisher.town import make_publisher, make_readings, reports
 from vicinal.api.http.server import serve
 from vicinal.client import Client
-from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.replication.store import FOREVER, Value
 from vicinal.replication.trust import Windows
 from vicinal.results import codec

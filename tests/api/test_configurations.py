@@ -10,9 +10,9 @@ from tests.publisher.town import make_readings
 from tests.site.cities import vicinal
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import cache
-from vicinal.core.city import City
-from vicinal.core.configuration import District
-from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.configuration import District
 from vicinal.site.cells import edited_cells
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration

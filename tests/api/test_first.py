@@ -12,8 +12,8 @@ from tests.web.town import Clock
 from vicinal.api.query import first
 from vicinal.api.query.entry import Entry
 from vicinal.api.query.requests import Stored
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.rules import Rule
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.rules import Rule
 from vicinal.results import codec
 from vicinal.results.block import ORIGINALS_LEVEL, View
 from vicinal.results.index import Index

@@ -9,8 +9,8 @@ from tests.site.cities import grid_city, vicinal
 from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.quorum import Quorum
 from vicinal.api.query.requests import NewestPoints, Point
-from vicinal.core.places import Places
-from vicinal.core.rules import Rule
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.rules import Rule
 from vicinal.site.places import located
 from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.site import Site

@@ -26,7 +26,7 @@ from vicinal.api.workers import Worker, Workers
 from vicinal.client import Client
 from vicinal.client.display import display
 from vicinal.client.survey import survey
-from vicinal.core.report import BATCH_BYTES_MAX
+from vicinal.core.reports.report import BATCH_BYTES_MAX
 from vicinal.site.auth import credentials, tokens
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.grants import read_grants, write_grants

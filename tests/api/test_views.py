@@ -6,7 +6,7 @@ import pytest
 from tests.api.rig import DARK, PERIOD, START_S, Rig
 from tests.publisher.town import make_publisher, make_readings, reports
 from tests.site.cities import vicinal
-from vicinal.core.configuration import CellConfiguration, Mute, SharedSettings
+from vicinal.core.settings.configuration import CellConfiguration, Mute, SharedSettings
 from vicinal.core.timing import Timing
 from vicinal.replication.store import Value
 

@@ -13,9 +13,9 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.archive.archive import cells_of
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.progress import Progress
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.estimates import Reason
-from vicinal.core.places import Places
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.replay.run import Replay
 from vicinal.replication.store import Claim, Value

@@ -17,8 +17,8 @@ from vicinal.archive import encoding, lost_changes
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
 from vicinal.archive.take_up import TakeUp
-from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
+from vicinal.core.settings.configuration import Mute
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing
 from vicinal.node.messages.cluster import News
 from vicinal.replication.store import Value

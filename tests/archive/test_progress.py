@@ -19,8 +19,8 @@ from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
 from vicinal.client import Client
 from vicinal.client.survey import survey
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import Damaged
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
 from vicinal.replication.store import Claim
 from vicinal.replication.timeline import Retraction

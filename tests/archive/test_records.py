@@ -17,7 +17,7 @@ from tests.web.town import Clock
 from vicinal.admin import changes
 from vicinal.alerts import state
 from vicinal.archive.tables import records
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.outages import tracker
 from vicinal.replication.store import Claim

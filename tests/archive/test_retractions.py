@@ -5,7 +5,7 @@ import pytest
 from tests.archive.keeper import Keeper, window_at
 from tests.archive.lone import queried
 from vicinal.admin.clocks import header_of
-from vicinal.core.configuration import TimeEntry
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Contents, pack_configuration, write_packed

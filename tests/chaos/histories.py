@@ -6,8 +6,8 @@ from datetime import UTC, datetime
 import msgspec
 import numpy as np
 
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import Outcome
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.scenario import Story

@@ -23,7 +23,7 @@ from tests.chaos.histories import (
     stamp,
 )
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.recording.periods import Outage
 from vicinal.results.rollup import VERSION_BASE
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.alerts.town import town
-from vicinal.core.kinds import HUMIDITY
+from vicinal.core.quantities.kinds import HUMIDITY
 from vicinal.testing.chaos.checkers.observations import PARTIAL, ROW, UNKNOWN, Things
 from vicinal.testing.chaos.checkers.results import RowChecks
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise

@@ -7,8 +7,8 @@ import pytest
 
 from tests.chaos import test_checker
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
-from vicinal.core.kinds import Kind
-from vicinal.core.traits import SensorRole, Traits
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.traits import SensorRole, Traits
 from vicinal.testing.chaos.checkers.deliveries import Bound
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
 from vicinal.testing.chaos.checkers.verdict import Promise

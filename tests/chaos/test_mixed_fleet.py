@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from vicinal.core.fleet import check_fleet
 from vicinal.core.levels import NEWEST
+from vicinal.core.sensors.fleet import check_fleet
 from vicinal.core.timing import HOUR_S, Timing
 from vicinal.live import fleet
 from vicinal.synth.city import make_city

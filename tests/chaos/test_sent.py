@@ -2,7 +2,7 @@
 
 from tests.gateway.pole import ROSTER
 from tests.gateway.street import make_file, make_readings
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.testing.chaos.history import ACKNOWLEDGED, POSTED, Sent, note_reports, sent_by
 

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.chaos.histories import CITY, FIRST, TIMING, faultless, stamp, truth
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import Outcome, without_parts
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import Outcome, without_parts
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.sheet import Sheet
 from vicinal.testing.chaos.checkers.verdict import Promise

@@ -19,8 +19,8 @@ from vicinal.api.http import admission, middleware
 from vicinal.api.query import coordinator
 from vicinal.api.routes import history
 from vicinal.client.export import Choice, Export
-from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unauthorized

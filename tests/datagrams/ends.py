@@ -2,7 +2,7 @@
 
 import hashlib
 
-from vicinal.core.coap import CHANGED, UNAUTHORIZED
+from vicinal.core.reports.coap import CHANGED, UNAUTHORIZED
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.node.ingest.oscore_server import OscoreServer
 from vicinal.site.auth.bearer import sender_id

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.site.cities import grid_city
-from vicinal.core.report import Receipt
+from vicinal.core.reports.report import Receipt
 from vicinal.gateway.uplink import secrets
 from vicinal.gateway.uplink.datagrams import Datagrams
 from vicinal.gateway.uplink.trust import Trust

@@ -9,8 +9,8 @@ import pytest
 
 from tests.datagrams.test_server import post
 from tests.node.test_upkeep import Lone
-from vicinal.core import coap
-from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.core.reports import coap
+from vicinal.core.reports.report import Batch, Outcome, Receipt
 from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.node import node
 from vicinal.node.ingest.submission import DELAY_S_MAX

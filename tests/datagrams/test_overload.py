@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import pytest
 
 from verification.simulation.loop import VirtualLoop
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.gateway.uplink import send_budget
 from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.gateway.uplink.send_budget import Need, SendBudget

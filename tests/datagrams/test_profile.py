@@ -6,8 +6,8 @@ import zlib
 import pytest
 
 from tests.datagrams.ends import KID, SECRET, Pair
-from vicinal.core import coap
-from vicinal.core.coap import CHANGED, UNAUTHORIZED, USE_HTTPS
+from vicinal.core.reports import coap
+from vicinal.core.reports.coap import CHANGED, UNAUTHORIZED, USE_HTTPS
 from vicinal.gateway.uplink import oscore_client
 from vicinal.gateway.uplink.oscore_client import Answer
 from vicinal.node.ingest import oscore_server

@@ -9,7 +9,7 @@ import pytest
 import uvloop
 
 from tests.datagrams.ends import KID, SECRET, OneToken
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.node.ingest import udp
 from vicinal.node.ingest.datagrams import DatagramServer

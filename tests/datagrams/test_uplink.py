@@ -11,7 +11,7 @@ import uvloop
 
 from tests.gateway.centre import Centre, until
 from tests.gateway.test_service import gateway_of
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.uplink import datagrams, secrets, sender, transport_choice, udp_exchange

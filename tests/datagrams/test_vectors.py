@@ -2,7 +2,7 @@
 
 import pytest
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.site.auth.oscore import Algorithm, Context
 
 H = bytes.fromhex

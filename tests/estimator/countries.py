@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.accuracy.national import Omniscient
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.synth.country import Network
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import hole, judge, layout_at, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.engine import Estimator
 
 

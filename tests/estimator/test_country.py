@@ -7,8 +7,8 @@ import pytest
 
 from tests.estimator.countries import country
 from tests.estimator.towns import judge, seen, taught, town
-from vicinal.core.kinds import Kind
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
+from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.kriging import sensors
 from vicinal.estimator.model import KindModel
 

@@ -7,7 +7,7 @@ import pytest
 
 from tests.estimator.test_grounds import GRID_M, last_of, monitors
 from tests.estimator.towns import hole, judge, layout_at, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.engine import Estimator
 
 

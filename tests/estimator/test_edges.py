@@ -14,7 +14,7 @@ from tests.estimator.towns import (
     town,
     weather,
 )
-from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.quantities.kinds import Kind, Kinds
 from vicinal.estimator.intervals import edges
 from vicinal.estimator.intervals.curves import at_least
 

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
+from vicinal.core.bounds.estimates import Reason
 from vicinal.core.errors import Damaged
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import LEQ, Kind
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import LEQ, Kind
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator import methods
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.kriging import posterior

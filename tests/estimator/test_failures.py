@@ -7,8 +7,8 @@ import pytest
 
 from tests.estimator.countries import country
 from tests.estimator.towns import dark_from, hole, seen, taught, town, weather
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator import model
 from vicinal.estimator.kriging import neighbourhoods, posterior, solver
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 

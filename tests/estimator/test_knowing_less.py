@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
 

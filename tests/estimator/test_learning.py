@@ -7,8 +7,8 @@ import pytest
 
 from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, weather
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator import engine
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.fit.whittle import Fitter

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 
 
 @pytest.mark.parametrize("kind", [Kind.TEMPERATURE, Kind.PM25])

@@ -6,7 +6,7 @@ import pytest
 from benchmarks.accuracy.stories.judge import judge
 from benchmarks.accuracy.stories.plots import QUICK
 from benchmarks.accuracy.stories.town import Town
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.replay.gateways import sent_reports
 from vicinal.replay.run import Replay
 from vicinal.results.table import ResultStatus, district_values, place_values, sensor_values

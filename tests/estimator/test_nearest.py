@@ -7,7 +7,7 @@ from scipy.spatial.distance import cdist
 
 from tests.test_native import needs_extension
 from vicinal import native
-from vicinal.core.nearest import nearest_chosen
+from vicinal.core.geometry.nearest import nearest_chosen
 from vicinal.estimator.kriging.neighbourhoods import nearest
 
 

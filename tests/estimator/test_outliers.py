@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import dark_from, hole, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 
 
 def beside_a_hole(kind):

@@ -10,7 +10,7 @@ from benchmarks.accuracy.cases import BUILDERS
 from benchmarks.accuracy.streets import Thinned
 from tests.estimator.towns import layout_at, weather
 from tests.replay.recordings import START_S, Memory
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.replay.trial import score_replay

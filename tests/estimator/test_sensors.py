@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import hole, rms, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.local import Local
 from vicinal.estimator.fit.whittle import Fitter

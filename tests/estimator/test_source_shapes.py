@@ -7,8 +7,8 @@ from benchmarks.accuracy.stories import judge as stories
 from benchmarks.accuracy.stories.plots import QUICK
 from benchmarks.accuracy.stories.town import Town
 from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.events import strength
-from vicinal.core.kinds import Kind
+from vicinal.core.bounds.events import strength
+from vicinal.core.quantities.kinds import Kind
 
 DARK_FROM = 40
 

@@ -6,7 +6,7 @@ import pytest
 from benchmarks.accuracy.stories.judge import judge
 from benchmarks.accuracy.stories.plots import QUICK
 from benchmarks.accuracy.stories.town import Town
-from vicinal.core.channels import is_leq
+from vicinal.core.quantities.channels import is_leq
 from vicinal.replay.run import Replay
 from vicinal.results.table import district_values, place_values
 

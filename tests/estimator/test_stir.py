@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.estimator.towns import hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 
 
 def test_bounds_widen_at_once_when_every_street_grows_livelier():

@@ -7,7 +7,7 @@ import pytest
 
 from tests.estimator.towns import assert_run_holds, hole, judge, seen, taught, town, weather
 from tests.screening.town import Town
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.estimator.intervals import witnesses
 from vicinal.results.table import sensor_values

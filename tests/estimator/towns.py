@@ -4,11 +4,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.estimates import Estimates, Observations
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
-from vicinal.core.spread import offsets_at
+from vicinal.core.bounds.estimates import Estimates, Observations
+from vicinal.core.bounds.spread import offsets_at
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
 

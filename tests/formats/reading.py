@@ -11,8 +11,8 @@ from msgspec.structs import astuple
 
 from tests.publisher.town import seen_by_reader
 from vicinal.alerts import state
-from vicinal.core.kinds import Kind
-from vicinal.core.report import decode_report
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.reports.report import decode_report
 from vicinal.gateway.config import read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import UNNAMED_MAGIC

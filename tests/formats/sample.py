@@ -16,9 +16,9 @@ import numpy as np
 from tests.formats.reading import EXPECTED, GATEWAY, NODE, ORIGIN, SAMPLES, VIEWS
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
-from vicinal.core.report import Assignment, Outcome
-from vicinal.core.rules import DEFAULT_RULES
-from vicinal.core.schedule import Schedule
+from vicinal.core.reports.report import Assignment, Outcome
+from vicinal.core.sensors.schedule import Schedule
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.gateway.config import FORMAT, Kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool

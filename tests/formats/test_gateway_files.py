@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_proof import errors_s, exchange, live, settle
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings

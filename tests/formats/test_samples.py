@@ -10,7 +10,7 @@ import shutil
 import pytest
 
 from tests.formats.reading import EXPECTED, NODE, SAMPLES, VIEWS, opened
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.publisher.publisher import Publisher
 from vicinal.storage import checkpoint
 

@@ -35,8 +35,8 @@ from tests.storage import test_damage as damage
 from tests.storage.contract import BASE
 from vicinal.api.feed import cursor
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.reportcheck import RosterFacts
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.reports.reportcheck import RosterFacts
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
 from vicinal.node.workers.remap import in_range

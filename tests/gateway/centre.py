@@ -10,8 +10,8 @@ import numpy as np
 from aiohttp import web
 
 from tests.gateway.street import make_readings, make_roster
-from vicinal.core.city import City
-from vicinal.core.report import Batch, Outcome, Receipt, decode_report
+from vicinal.core.reports.report import Batch, Outcome, Receipt, decode_report
+from vicinal.core.sensors.city import City
 from vicinal.gateway import datagram
 from vicinal.site.auth.tls import link_server_context
 from vicinal.site.gateway_file import GatewayFile

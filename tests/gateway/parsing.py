@@ -6,8 +6,8 @@ import msgspec
 
 from tests.gateway.devices import ID, NOW
 from tests.gateway.street import TIMING, make_file
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.roster import Roster
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.gateway.street import make_file, make_roster
-from vicinal.core.report import Outcome, decode_report, part_filled, received_counts
+from vicinal.core.reports.report import Outcome, decode_report, part_filled, received_counts
 from vicinal.gateway import clock, datagram, recovery
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.settings import UdpSettings

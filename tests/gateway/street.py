@@ -3,10 +3,10 @@
 import numpy as np
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Kinds, Ranges
-from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, find_faults
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kind, Kinds, Ranges
+from vicinal.core.reports.report import decode_report
+from vicinal.core.reports.reportcheck import RosterFacts, find_faults
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site.gateway_file import GatewayFile
 

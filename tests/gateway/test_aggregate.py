@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
+from vicinal.core.bounds.spread import offsets_at
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import REPORT_BYTES_MAX, check_gateway_size, lower_triangle
-from vicinal.core.spread import offsets_at
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import REPORT_BYTES_MAX, check_gateway_size, lower_triangle
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results.imputed_tails import DISTRICT_CURVES, SENSOR_CURVES

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway import pole as poles
+from vicinal.core.sensors.traits import Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import Traits
 from vicinal.gateway.windowing.arrivals import Arrivals
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.node.changing import ChangingTier
 from tests.node.tier import until
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.gateway.spool import read_spool
 from vicinal.results import codec
 from vicinal.storage.reader import BlockReader

@@ -12,7 +12,7 @@ from tests.gateway.centre import Centre, until
 from tests.gateway.test_service import gateway_of
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices

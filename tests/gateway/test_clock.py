@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import make_file, make_roster, unpack
-from vicinal.core.report import SKEW_S_MAX, Outcome, Receipt
+from vicinal.core.reports.report import SKEW_S_MAX, Outcome, Receipt
 from vicinal.gateway import clock, datagram
 from vicinal.gateway.clock import DOUBT_S, JUMP_S, Clock
 from vicinal.gateway.core import GatewayCore

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import make_file, make_roster, unpack
-from vicinal.core.report import part_filled, received_counts
+from vicinal.core.reports.report import part_filled, received_counts
 from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore

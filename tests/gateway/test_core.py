@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import check_report, make_file, make_readings, make_roster, unpack
-from vicinal.core.kinds import Kinds, KindSettings
-from vicinal.core.report import Outcome, Receipt
-from vicinal.core.reportcheck import RosterFacts
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kinds, KindSettings
+from vicinal.core.reports.report import Outcome, Receipt
+from vicinal.core.reports.reportcheck import RosterFacts
+from vicinal.core.sensors.roster import Roster
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices

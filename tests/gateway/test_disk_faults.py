@@ -20,7 +20,7 @@ from tests.gateway.street import make_file, make_roster
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import together
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Outcome, Receipt, decode_report, received_counts
+from vicinal.core.reports.report import Outcome, Receipt, decode_report, received_counts
 from vicinal.core.timing import Timing
 from vicinal.gateway import clock, service
 from vicinal.gateway.inputs.saver import Saver

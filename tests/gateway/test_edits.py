@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.pole import ROSTER, START, Pole
-from vicinal.core.kinds import DEFAULT_KINDS, Ranges
-from vicinal.core.report import Outcome, Receipt
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Ranges
+from vicinal.core.reports.report import Outcome, Receipt
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs import strangers
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver

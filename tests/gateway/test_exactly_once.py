@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from tests.gateway.pole import ROSTER, START, Pole
-from vicinal.core.report import decode_report
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.reports.report import decode_report
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.sheet import Sheet
 

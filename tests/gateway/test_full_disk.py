@@ -12,7 +12,7 @@ import uvloop
 from tests.gateway.centre import Centre
 from tests.gateway.pole import KINDS, START, Pole
 from tests.gateway.test_revision import uncounted
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway

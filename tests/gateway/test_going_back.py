@@ -19,7 +19,7 @@ from tests.gateway.pole import START, Pole
 from tests.gateway.test_inputs import gateway_of, subscribed
 from vicinal.core import levels
 from vicinal.core.errors import InputError
-from vicinal.core.report import FORMAT, decode_report
+from vicinal.core.reports.report import FORMAT, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.folder import Folder
 from vicinal.gateway.spool.records import Framing, ReportRecord, pack, unpack

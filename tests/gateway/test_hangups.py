@@ -5,7 +5,7 @@ import pytest
 import uvloop
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site

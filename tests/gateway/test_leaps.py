@@ -10,7 +10,7 @@ import pytest
 
 from tests.gateway.pole import START, Pole
 from tests.gateway.test_proof import DAY_S, errors_s, exchange, live, settle
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway import clock_sets
 from vicinal.gateway.windowing.open_windows import OpenWindows

@@ -12,8 +12,8 @@ from tests.gateway.pole import ROSTER, START
 from tests.gateway.street import make_file
 from tests.gateway.test_edits import DUST, TIMING, WITHOUT_DUST, Edited, term
 from tests.gateway.test_revision import uncounted
-from vicinal.core.report import Assignment, Outcome, Receipt, decode_report
-from vicinal.core.schedule import Schedule
+from vicinal.core.reports.report import Assignment, Outcome, Receipt, decode_report
+from vicinal.core.sensors.schedule import Schedule
 from vicinal.gateway.config import FORMAT, Kept
 
 KEPT, LOST = term(-START, roster=WITHOUT_DUST), term(10)

@@ -13,12 +13,12 @@ from scipy.linalg.lapack import dpptrf
 
 from tests.gateway.street import TIMING, check_report, make_file, make_readings, make_roster, unpack
 from tests.gateway.test_core import START, open_core
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.report import decode_report
-from vicinal.core.reportcheck import RosterFacts, _surely_definite, find_faults
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import decode_report
+from vicinal.core.reports.reportcheck import RosterFacts, _surely_definite, find_faults
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import in_range

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from tests.gateway.pole import START, Pole
-from vicinal.core.report import Receipt
+from vicinal.core.reports.report import Receipt
 from vicinal.core.timing import Timing
 
 DAY_S = 86_400

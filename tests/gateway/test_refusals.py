@@ -8,8 +8,8 @@ import pytest
 
 from tests.gateway.street import make_file
 from tests.gateway.test_payloads import CHIRP, EUI, NOW, ROSTER, STAMP, THINGS, Taker, read
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.gateway import datagram, losses
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message

@@ -18,8 +18,8 @@ from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
 from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.report import HOLD_WINDOWS, Assignment, ChainProof, Outcome, decode_report
-from vicinal.core.schedule import Schedule
+from vicinal.core.reports.report import HOLD_WINDOWS, Assignment, ChainProof, Outcome, decode_report
+from vicinal.core.sensors.schedule import Schedule
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.config import Kept, read_kept

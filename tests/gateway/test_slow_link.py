@@ -12,7 +12,7 @@ from tests.gateway.pole import START, Pole
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, Report
+from vicinal.core.reports.report import FORMAT, Batch, Outcome, Receipt, Report
 from vicinal.core.timing import Timing
 from vicinal.gateway.uplink.http import Link, _Connection
 

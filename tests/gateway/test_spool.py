@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.gateway.street import make_roster
-from vicinal.core.kinds import Kinds
-from vicinal.core.report import BATCH_BYTES_MAX, Outcome
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import BATCH_BYTES_MAX, Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import KEEP_S, Spool, read_spool

@@ -11,10 +11,10 @@ from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_payloads import EUI, NOW, read
 from tests.gateway.test_refusals import dropped, receiver, uplink
 from vicinal.core.errors import InputError
-from vicinal.core.headings import unit_in_name
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.hints.headings import unit_in_name
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.quantities.units import conversion_of
 from vicinal.core.timing import Timing
-from vicinal.core.units import conversion_of
 from vicinal.gateway.inputs.readings import Message
 
 __all__ = ["receiver"]

@@ -16,8 +16,8 @@ from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report, received_counts
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import FORMAT, Batch, Outcome, Receipt, decode_report, received_counts
 from vicinal.core.timing import DAY_S
 from vicinal.gateway import datagram
 from vicinal.gateway.config import FORMAT as KEPT_FORMAT

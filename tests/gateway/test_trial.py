@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from tests.gateway.centre import Centre
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool import read_spool

@@ -7,7 +7,7 @@ import pytest
 
 from tests.gateway.centre import Centre
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, Receipt, Revocation
+from vicinal.core.reports.report import Batch, Receipt, Revocation
 from vicinal.core.timing import Timing
 from vicinal.gateway.uplink.http import Link
 from vicinal.gateway.uplink.trust import Trust

@@ -17,8 +17,8 @@ from tests.gateway.devices import LOCAL, clock
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.street import make_file
 from tests.gateway.test_inputs import gateway_of, subscribed
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.core.timing import DAY_S, Timing
 from vicinal.gateway.inputs import unsettled
 from vicinal.gateway.inputs.readings import Message

@@ -12,10 +12,10 @@ from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.test_proof import errors_s, exchange, live, settle
 from vicinal.admin.release import choose
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.report import Outcome, Withheld, decode_report
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import Outcome, Withheld, decode_report
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import PayloadSettings, read_inputs

@@ -10,10 +10,10 @@ from tests.admin.editing import proposed, write
 from tests.api.rig import W
 from tests.outages.grid import grid_city
 from tests.publisher.town import WINDOW, KnownErrors, reports
-from vicinal.core.configuration import CellConfiguration, SharedSettings
-from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, DERIVED_FROM
-from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, DERIVED, DERIVED_FROM
+from vicinal.core.sensors.places import NO_PLACES
+from vicinal.core.settings.configuration import CellConfiguration, SharedSettings
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.results import codec

@@ -14,7 +14,7 @@ from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.judging import ledger
 from vicinal.alerts.state import Alert, Mark, Verdict
 from vicinal.alerts.views import Verdicts, Views
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import HOUR_S, Timing
 from vicinal.results.block import Cause
 

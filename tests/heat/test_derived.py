@@ -9,10 +9,10 @@ from benchmarks.heat import SLOPES, run
 from tests.heat.muggy import KINDS, VECTORS, Cell, muggy_city
 from tests.publisher.town import seen_by_reader
 from vicinal.alerts.state import Level, Mark, Verdict, decode
-from vicinal.core.heat import FORMULAS, heat_index, humidex
-from vicinal.core.kinds import DEFAULT_KINDS, DERIVED
-from vicinal.core.rules import DEFAULT_RULES, Rule
-from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
+from vicinal.core.bounds.spread import CONFIDENCES, NORMAL_CURVE
+from vicinal.core.quantities.heat import FORMULAS, heat_index, humidex
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, DERIVED
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule
 from vicinal.recording.places import read_places
 from vicinal.results.block import View
 from vicinal.results.derived import derived_offsets

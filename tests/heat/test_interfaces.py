@@ -16,7 +16,7 @@ from tests.replay.test_commands import vicinal
 from tests.web.town import Clock
 from vicinal.archive.progress import Progress
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, KindSettings
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, DERIVED, KindSettings
 from vicinal.core.timing import FOREVER, SPAN
 from vicinal.recording.sensors import parse_kind
 from vicinal.replication.store import Claim

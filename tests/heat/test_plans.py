@@ -15,9 +15,9 @@ from tests.heat.muggy import muggy_city
 from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.alertmanager import alert_post
 from vicinal.alerts.views import Views
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.configuration import SharedSettings
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.site.provisioning.create import create_site
 

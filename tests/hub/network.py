@@ -22,7 +22,7 @@ import numpy as np
 from tests.node.tier import Tier, until
 from tests.site.test_groups import city_of
 from vicinal.client import Client
-from vicinal.core.grouping import grouped
+from vicinal.core.sensors.grouping import grouped
 from vicinal.hub.packets import Version3
 from vicinal.site import paths
 from vicinal.site.provisioning.port_allocation import loopback_addresses

@@ -4,7 +4,7 @@ import json
 import time
 
 from tests.hub.world import START_S, World, inputs_of, lists_of, message, roster
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import Field
 from vicinal.hub.ticks import Tick

@@ -12,8 +12,8 @@ from tests.node.tier import TIMING, Tier, until
 from tests.site.cities import country, vicinal, write_list
 from tests.site.test_groups import city_of
 from vicinal.core.errors import Unavailable
-from vicinal.core.grouping import grouped
-from vicinal.core.report import Batch, Outcome, Withheld
+from vicinal.core.reports.report import Batch, Outcome, Withheld
+from vicinal.core.sensors.grouping import grouped
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.hub.nodes import Nodes
 from vicinal.site import paths

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from tests.hub.world import START_S, World, lists_of, roster
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import decode_report, error_sds
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import decode_report, error_sds
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.hub.readings import Readings
 from vicinal.hub.summary import reports_of

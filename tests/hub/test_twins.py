@@ -7,7 +7,7 @@ from itertools import combinations
 import pytest
 
 from tests.hub.world import MQTT, START_S, STEP_S, World, lists_of, message, roster
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.hub.streams import Delivery
 

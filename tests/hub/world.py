@@ -6,12 +6,12 @@ from collections import deque
 import msgspec
 import numpy as np
 
-from vicinal.core.hub_list import Group, HubLists, HubTerm
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import decode_report, received_counts
-from vicinal.core.report_columns import Columns
-from vicinal.core.reportcheck import RosterFacts, find_faults, out_of_range
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import decode_report, received_counts
+from vicinal.core.reports.report_columns import Columns
+from vicinal.core.reports.reportcheck import RosterFacts, find_faults, out_of_range
+from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
+from vicinal.core.sensors.roster import Roster
 from vicinal.gateway.inputs.settings import HttpSettings, Inputs, MqttSettings
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.claims import tag_of

@@ -5,7 +5,7 @@ import tomllib
 import pytest
 
 from vicinal.alerts.state import decode
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.live import demo
 from vicinal.live.scenario import Scene
 from vicinal.replay.run import Replay

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
 from vicinal.live.harness import prepare
 from vicinal.live.scenario import Scene

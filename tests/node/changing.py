@@ -16,9 +16,9 @@ import pytest
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client
-from vicinal.core.city import City
 from vicinal.core.errors import VicinalError
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.gateway import datagram
 from vicinal.gateway.service import Gateway
 from vicinal.recording.sensors import write_sensors

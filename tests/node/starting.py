@@ -13,9 +13,9 @@ from vicinal.admin import apply
 from vicinal.admin.client import AdminClient
 from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s
-from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, ChainProof
+from vicinal.core.reports.report import Batch, ChainProof
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.node.timekeeper import Restart
 from vicinal.replication.permissions import STORE
 from vicinal.replication.timeline import Timeline

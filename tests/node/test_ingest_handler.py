@@ -18,7 +18,7 @@ from tests.node.changing import city_of, rows_of
 from tests.node.test_upkeep import Lone
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, Outcome, Receipt, decode_report
+from vicinal.core.reports.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node import upkeep
 from vicinal.node.ingest.forwarder import Forwarder

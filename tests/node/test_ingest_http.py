@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.submission import Submission
 from vicinal.site.auth.bearer import bearer_proof

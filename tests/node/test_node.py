@@ -7,7 +7,7 @@ import pytest
 from tests.node.tier import Tier, until
 from vicinal.client import Client
 from vicinal.core.errors import VicinalError
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 
 pytestmark = pytest.mark.live

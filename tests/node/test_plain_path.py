@@ -21,7 +21,7 @@ from tests.node.changing import city_of, rows_of
 from tests.node.tier import Tier
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import FORMAT, Batch, ChainProof, Outcome, Receipt, Revocation, decode_report
+from vicinal.core.reports.report import FORMAT, Batch, ChainProof, Outcome, Receipt, Revocation, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.harness import LiveCity, prepare

@@ -11,10 +11,10 @@ from tests.admin.editing import decide, write
 from tests.node.changing import city_of, rows_of
 from vicinal.admin.changes import work_out
 from vicinal.admin.request import Request
-from vicinal.core.configuration import Mute, SensorCalibration
+from vicinal.core.bounds.estimates import Reason
 from vicinal.core.errors import Unavailable
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.configuration import Mute, SensorCalibration
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.messages import worker as jobs

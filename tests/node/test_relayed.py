@@ -11,11 +11,11 @@ from tests.admin.editing import decide
 from tests.gateway.test_parsers import ROSTER
 from tests.publisher.test_parts import VALUES, WINDOW, reports_of
 from vicinal.admin.dating import empty_edit
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import FORMAT, decode_report, without_parts
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import FORMAT, decode_report, without_parts
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.main import CellState

@@ -1,7 +1,7 @@
 import asyncio
 
 from verification.simulation.loop import VirtualLoop
-from vicinal.core.report import FORMAT, Batch, Withheld
+from vicinal.core.reports.report import FORMAT, Batch, Withheld
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.messages.cluster import Release, Released
 

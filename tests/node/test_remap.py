@@ -6,15 +6,15 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.gateway.street import check_report
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.report import decode_report, lower_triangle
-from vicinal.core.reportcheck import RosterFacts
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.reports.report import decode_report, lower_triangle
+from vicinal.core.reports.reportcheck import RosterFacts
+from vicinal.core.reports.translation import translated
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.traits import ReadingType, Traits
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
-from vicinal.core.translation import translated
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import Remapper, in_range
 from vicinal.site.provisioning.create import create_site

@@ -12,7 +12,7 @@ from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import FORMAT, Batch, Report
+from vicinal.core.reports.report import FORMAT, Batch, Report
 from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site

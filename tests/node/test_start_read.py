@@ -17,10 +17,10 @@ from vicinal.admin import apply, write_off
 from vicinal.admin.imposing import propose_or_impose
 from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s
-from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum, read_quorum, write_quorum
-from vicinal.core.report import Batch, ChainProof
+from vicinal.core.reports.report import Batch, ChainProof
+from vicinal.core.settings.configuration import Mute
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.node.ingest import submission
 from vicinal.node.ingest.statuses import GatewayStatuses
 from vicinal.node.ingest.submission import Submission

@@ -10,7 +10,7 @@ import pytest
 from tests.site.cities import grid_city
 from tests.storage.test_disk import use
 from vicinal.admin.clocks import header_of
-from vicinal.core.configuration import TimeEntry
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.replication.pack import packed

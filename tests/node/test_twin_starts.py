@@ -12,7 +12,7 @@ import pytest
 
 from tests.node import starting
 from vicinal.aio import monotonic_s
-from vicinal.core.configuration import Mute
+from vicinal.core.settings.configuration import Mute
 from vicinal.node.cluster import chain_keeper
 
 START_S, WATCHED_S = 100, 60

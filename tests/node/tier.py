@@ -15,8 +15,8 @@ import numpy as np
 import psutil
 
 from tests.live.test_supervisor import gone
-from vicinal.core.groups import pole_gateways
-from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.core.reports.report import Batch, Outcome, Receipt
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results import codec

@@ -4,9 +4,9 @@ import numpy as np
 
 from tests.api.rig import W
 from tests.publisher.town import LEVELS, WINDOW, KnownErrors, reports
-from vicinal.core.city import City
-from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.results import codec

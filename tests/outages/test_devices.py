@@ -14,9 +14,9 @@ from vicinal.api.routes import latest
 from vicinal.archive.sql.lists import sensors_source
 from vicinal.client.display import display
 from vicinal.client.survey import survey
-from vicinal.core.city import City
-from vicinal.core.grouping import grouped
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import Timing, time_text
 from vicinal.replay.run import Replay
 from vicinal.results.block import View

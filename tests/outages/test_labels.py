@@ -10,7 +10,7 @@ from tests.replay.test_commands import vicinal
 from tests.web.town import Clock
 from vicinal.admin.changes import Request, work_out
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.recording.list_columns import COLUMNS, ListFormat
 from vicinal.recording.sensors import read_sensor_list
 from vicinal.recording.tables.table import write_rows

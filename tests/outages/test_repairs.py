@@ -10,7 +10,7 @@ from tests.outages.grid import Cell, grid_city, whole
 from tests.publisher.town import WINDOW
 from tests.replay.recordings import START_S, TIMING, make_source
 from tests.replay.test_commands import vicinal
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.recording.writer import write_recording
 from vicinal.site.cells import cut_cells, layout_of

@@ -11,7 +11,7 @@ from tests.outages.grid import Cell, Town, grid_city
 from tests.web.town import Clock
 from vicinal.api.routes import outages
 from vicinal.client.survey import survey
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import time_text
 from vicinal.node.workers.publishers import Publishers
 from vicinal.outages import tracker

@@ -6,10 +6,10 @@ from collections import Counter
 from tests.gateway.pole import Pole
 from tests.gateway.street import check_report, make_file
 from tests.publisher.town import make_publisher
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.layout import Layout
-from vicinal.core.report import Outcome
-from vicinal.core.reportcheck import RosterFacts
+from vicinal.core.reports.report import Outcome
+from vicinal.core.reports.reportcheck import RosterFacts
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.stamper import Stamper
 from vicinal.recording.sensors import read_sensor_list

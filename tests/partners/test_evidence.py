@@ -10,7 +10,7 @@ from tests.replay.recordings import START_S, TIMING, Memory
 from tests.screening.town import Town
 from tests.site.cities import vicinal
 from vicinal.alerts.state import decode
-from vicinal.core.traits import SensorRole, Traits
+from vicinal.core.sensors.traits import SensorRole, Traits
 from vicinal.recording.tables.times import format_time
 from vicinal.replay.run import Replay
 

@@ -11,8 +11,8 @@ from tests.archive.past import Past, configure, sql
 from tests.gateway.pole import START
 from tests.partners.pipeline import Pipeline, epa, read_list
 from vicinal.client.export import Choice, Export
+from vicinal.core.sensors.traits import SensorRole, Traits
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN, Timing
-from vicinal.core.traits import SensorRole, Traits
 from vicinal.replication.store import Value
 from vicinal.results import rollup
 from vicinal.results.exact import limbs_of

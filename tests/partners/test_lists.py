@@ -5,10 +5,10 @@ import pytest
 
 from tests.admin.editing import decide, proposed
 from vicinal.admin import differences
-from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
+from vicinal.core.sensors.traits import Traits
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.core.timing import Timing
-from vicinal.core.traits import Traits
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import read_sensor_list, read_sensors, write_sensors
 from vicinal.site.gateway_file import GatewayFile

@@ -9,9 +9,9 @@ from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import Event, Verdict, decode
 from vicinal.alerts.views import Verdicts, Views
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
-from vicinal.core.places import Places
-from vicinal.core.rules import Rule, check_places, for_each_place
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.rules import Rule, check_places, for_each_place
 from vicinal.replay.run import Replay
 from vicinal.results import codec
 from vicinal.results.table import place_values

@@ -9,10 +9,10 @@ from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
 from tests.places.test_interpolator import heard
 from tests.test_native import needs_extension
 from vicinal import native
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
-from vicinal.core.places import geocentric_m
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import NORMAL_CURVE
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.places import geocentric_m
 from vicinal.places.compiled_rows import CompiledField
 from vicinal.places.interpolator import Interpolator, rows_in
 from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods

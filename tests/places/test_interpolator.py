@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
-from vicinal.core.places import geocentric_m
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import NORMAL_CURVE
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.settings.layout import Layout
 from vicinal.places.interpolator import Interpolator
 from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
 from vicinal.results.table import ResultStatus, place_values

@@ -8,7 +8,7 @@ import pytest
 from tests.admin.editing import decide
 from tests.site.cities import grid_city, vicinal
 from vicinal.core.errors import InputError
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
 from vicinal.recording.places import read_places
 from vicinal.recording.sensors import read_sensors
 from vicinal.site.places import located

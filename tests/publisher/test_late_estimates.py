@@ -5,7 +5,7 @@ import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
 from tests.publisher.town import seen_by_reader as shown
-from vicinal.core.configuration import CellConfiguration
+from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.results import codec
 from vicinal.results.block import View
 from vicinal.results.table import district_values, sensor_values

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
-from vicinal.core.configuration import CellConfiguration
+from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.results import codec
 from vicinal.results.block import View
 from vicinal.results.rollup import ROOM, Tally

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
-from vicinal.core.city import City
-from vicinal.core.kinds import LEQ, Kind
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import LEQ, Kind
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher

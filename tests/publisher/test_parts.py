@@ -11,10 +11,10 @@ import pytest
 from tests.gateway.street import make_file, make_readings, unpack
 from tests.gateway.test_parsers import ROSTER, make_publisher
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import decode_report, without_parts
-from vicinal.core.roster import Roster
-from vicinal.core.translation import translated
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import decode_report, without_parts
+from vicinal.core.reports.translation import translated
+from vicinal.core.sensors.roster import Roster
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices

@@ -15,9 +15,9 @@ from tests.publisher.town import (
     reports,
     seen_by_reader,
 )
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import LEQ
-from vicinal.core.report import Report
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.quantities.kinds import LEQ
+from vicinal.core.reports.report import Report
 from vicinal.results import codec
 from vicinal.results.block import View
 from vicinal.results.rollup import Tally

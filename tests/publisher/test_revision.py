@@ -17,8 +17,8 @@ from tests.publisher.town import (
     reports,
     seen_by_reader,
 )
-from vicinal.core.kinds import LEQ
-from vicinal.core.spread import normal_half_width
+from vicinal.core.bounds.spread import normal_half_width
+from vicinal.core.quantities.kinds import LEQ
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.results import codec
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_readings, reports
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.publisher.publisher import Publisher

@@ -13,10 +13,10 @@ import pytest
 from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
 from vicinal.archive.tables.tallies import summed
-from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
-from vicinal.core.estimates import Reason
-from vicinal.core.events import strength
-from vicinal.core.report import decode_report
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.events import strength
+from vicinal.core.reports.report import decode_report
+from vicinal.core.settings.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
 from vicinal.results.index import Index

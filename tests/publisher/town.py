@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.estimates import DistrictError, Estimates, Evidence, Reason
-from vicinal.core.kinds import LEQ
-from vicinal.core.layout import Layout
-from vicinal.core.rules import DEFAULT_RULES
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.estimates import DistrictError, Estimates, Evidence, Reason
+from vicinal.core.bounds.spread import NORMAL_CURVE
+from vicinal.core.quantities.kinds import LEQ
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec

@@ -8,7 +8,7 @@ import pyarrow.csv
 import pyarrow.parquet
 from scipy.signal import lfilter
 
-from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kind
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, HUMIDITY, Kind
 from vicinal.quality.days import Day, Network
 
 START_S = 1_700_006_400

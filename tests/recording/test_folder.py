@@ -6,7 +6,7 @@ import pytest
 
 from tests.recording.folders import START_S, found, write
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Ranges
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Ranges
 from vicinal.core.timing import Timing
 from vicinal.recording import slots
 from vicinal.recording.folder import Recording

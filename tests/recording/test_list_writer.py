@@ -7,8 +7,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from vicinal.admin.differences import rows_of
-from vicinal.core import traits
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors import traits
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, ListFormat
 from vicinal.recording.list_writer import write_sensor_list
 from vicinal.recording.sensors import read_sensor_list

@@ -5,9 +5,9 @@ import json
 import pytest
 
 from tests.site.cities import vicinal
-from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.settings.configuration import District
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import read_sensor_list
 from vicinal.site.site import Site

@@ -4,9 +4,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.site.test_sensor_file import rows_of
-from vicinal.core.configuration import District
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.packed_ids import PackedIds
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.packed_ids import PackedIds
+from vicinal.core.settings.configuration import District
 from vicinal.recording import plain_list, sensors
 from vicinal.recording.list_columns import ListFormat
 

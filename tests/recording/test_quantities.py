@@ -8,7 +8,7 @@ import pytest
 
 from tests.recording.importing import run
 from vicinal.core.errors import InputError
-from vicinal.core.headings import unit_column
+from vicinal.core.hints.headings import unit_column
 
 
 def table(column, cells):

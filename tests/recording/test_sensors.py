@@ -6,8 +6,8 @@ from hypothesis import strategies as st
 
 from tests.recording.folders import HEADER, SENSORS, write
 from tests.site.cities import vicinal
-from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import city_of, read_sensor_list, read_sensors, write_sensors
 

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from tests.publisher.town import LEVELS, KnownErrors, make_layout
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range

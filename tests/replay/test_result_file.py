@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.publisher.town import make_layout, make_publisher, make_readings, reports
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.replay.scoring.result_file import read_results, timing_of
 from vicinal.results.table import ResultTable

@@ -5,9 +5,9 @@ import numpy as np
 from tests.replay.recordings import TIMING, Memory
 from tests.screening.town import Town
 from vicinal.alerts.state import Level, decode
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import Layout
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay
 from vicinal.synth.country import Country, Network

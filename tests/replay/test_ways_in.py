@@ -12,8 +12,8 @@ from tests.gateway.street import make_file
 from tests.gateway.test_payloads import NOW, Taker
 from tests.recording.importing import run
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import decode_report, part_filled
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import decode_report, part_filled
 from vicinal.core.timing import Timing
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message

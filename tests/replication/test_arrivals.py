@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from vicinal.core.groups import group_name
+from vicinal.core.sensors.groups import group_name
 from vicinal.core.timing import Timing
 from vicinal.replication.scheduling.watermark import GRACE_S_MIN, Arrivals, stands_out
 

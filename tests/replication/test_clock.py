@@ -3,8 +3,8 @@ from unittest import mock
 
 import pytest
 
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.process import KernelClock, kernel_clock
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.replication.acceptance import refused_step
 from vicinal.replication.clock import AgreedClock

@@ -13,8 +13,8 @@ from verification.simulation.schedule import run
 from verification.simulation.token_mutants import TOKEN_MUTANTS
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import outcome
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import Unavailable
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.replication.messages import AskOpen, Redeem
 from vicinal.replication.store import Claim, StoredReport, digest_of
 from vicinal.replication.trust import Windows

@@ -21,10 +21,10 @@ from tests.publisher.town import make_publisher, reports
 from vicinal.archive.archive import cells_of
 from vicinal.archive.progress import Progress
 from vicinal.client.export import Choice, Export, confirmed_cells
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import ReadingType, SensorRole, Traits
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing, time_text
-from vicinal.core.traits import ReadingType, SensorRole, Traits
 from vicinal.replay.gateways import GatewayGroup, Shipment
 from vicinal.replication.store import Claim, Value
 from vicinal.report.calendar import Calendar, DayParts

@@ -10,7 +10,7 @@ from tests.admin.editing import decide
 from tests.api.rig import DARK, ODD_IDS, START_S, Rig, small_city
 from tests.api.test_recuts import WITHOUT_S9
 from tests.archive.past import vicinal
-from vicinal.core.places import Places
+from vicinal.core.sensors.places import Places
 from vicinal.core.timing import Timing
 from vicinal.site.plan import Contents
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.report import vectors
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.report.calendar import Calendar, DayParts
 from vicinal.report.figures import Figures
 from vicinal.report.limits import default_limits

@@ -1,7 +1,7 @@
 import pytest
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.report.limits import Limit, default_limits, read_limits
 from vicinal.report.tables import limits_table
 from vicinal.schema.csv import csv_head, csv_rows

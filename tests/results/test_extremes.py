@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.spread import NORMAL_CURVE
 from vicinal.results.extremes import extreme_hour
 from vicinal.results.periods import months_from
 from vicinal.results.rollup import VERSION_BASE, Rolled

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from tests.results.test_rollup import LAYOUT, PM25, TEMPERATURE, rows
 from vicinal.archive.tables import layouts
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.results.extremes import extreme_hour
 from vicinal.results.index import Index
 from vicinal.results.rollup import Tally

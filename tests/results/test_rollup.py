@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from tests.alerts.town import town
-from vicinal.core.channels import limits_of
+from vicinal.core.bounds.spread import CONFIDENCES, NORMAL_CURVE
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import LEQ
-from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import LEQ
 from vicinal.results import exact
 from vicinal.results.block import DistrictRows, SensorRows
 from vicinal.results.rollup import VERSION_BASE, Samples, Tally

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports, seen_by_reader
+from vicinal.core.bounds.spread import normal_half_width
 from vicinal.core.errors import InputError
-from vicinal.core.spread import normal_half_width
 from vicinal.results.table import ResultTable
 
 LAYOUT = make_layout()

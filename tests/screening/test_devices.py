@@ -6,11 +6,11 @@ import pytest
 from tests.hub.test_summary import report_of
 from tests.screening.town import Town
 from vicinal.alerts.state import Level, decode
-from vicinal.core.city import City
-from vicinal.core.grouping import grouped
-from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.layout import Layout
-from vicinal.core.report import decode_report
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.reports.report import decode_report
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.replay.gateways import sent_reports
 from vicinal.replay.run import Replay

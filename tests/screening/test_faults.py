@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.screening.town import Town, causes
-from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
 from vicinal.core.timing import Timing
 from vicinal.results.block import Cause, View
 

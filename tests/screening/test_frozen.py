@@ -6,7 +6,7 @@ import pytest
 from tests.screening.test_faults import KINDS
 from tests.screening.town import Town, causes
 from vicinal.alerts.state import Level, decode
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.block import Cause

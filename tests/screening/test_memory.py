@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.screening.town import START, Town, causes
-from vicinal.core.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
-from vicinal.core.estimates import Reason
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.settings.configuration import CellConfiguration, Mute, SensorCalibration, SharedSettings
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
 from vicinal.results.block import Cause, View

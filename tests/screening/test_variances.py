@@ -3,8 +3,8 @@ import numpy as np
 import pytest
 
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
-from vicinal.core.configuration import CellConfiguration, SensorCalibration
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
+from vicinal.core.settings.configuration import CellConfiguration, SensorCalibration
 from vicinal.results.table import district_values
 
 LAYOUT = make_layout(districts=1)

@@ -3,10 +3,10 @@
 import msgspec
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.layout import Layout
-from vicinal.core.report import FORMAT, Report
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import FORMAT, Report
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec

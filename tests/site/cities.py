@@ -7,7 +7,7 @@ import sys
 import numpy as np
 
 from tests import ports
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 
 
 def grid_city(gateways=16, sensors_each=6, district_side=2.3, seed=0, name="g{}"):

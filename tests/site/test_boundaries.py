@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.site.cities import grid_city, vicinal
-from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
-from vicinal.core.rings import as_geojson, distance_m
+from vicinal.core.geometry.rings import as_geojson, distance_m
+from vicinal.core.settings.configuration import District
 from vicinal.recording.sensors import city_of, write_sensors
 from vicinal.site.boundaries import check_boundaries, read_districts
 from vicinal.site.site import Site

@@ -5,7 +5,7 @@ import pytest
 
 from tests.site.cities import grid_city
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.site.cells import cut_cells, gateway_replicas, layout_of
 

@@ -10,12 +10,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.site.cities import country, files_in, vicinal, write_list
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import DEVICES_AT_FIRST, DEVICES_MAX, grouped
-from vicinal.core.groups import hub_sender, is_group
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.report import check_gateway_size
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.report import check_gateway_size
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import DEVICES_AT_FIRST, DEVICES_MAX, grouped
+from vicinal.core.sensors.groups import hub_sender, is_group
 from vicinal.recording.list_columns import ListFormat
 from vicinal.recording.sensors import read_sensor_list, read_sensors, write_sensors
 from vicinal.site.auth import credentials

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from tests.site.cities import grid_city, vicinal
-from vicinal.core.report import CONTENT_TYPE, Batch
+from vicinal.core.reports.report import CONTENT_TYPE, Batch
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.site.auth.tls import client_context

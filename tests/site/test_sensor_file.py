@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from tests.admin.editing import decide
 from tests.node.tier import until
 from vicinal.core.errors import Damaged
-from vicinal.core.packed_ids import PackedIds
+from vicinal.core.sensors.packed_ids import PackedIds
 from vicinal.recording.sensors import city_of
 from vicinal.site import cell_lists, paths, sensor_file
 from vicinal.site.cells import gateway_replicas, layout_of

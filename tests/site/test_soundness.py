@@ -16,11 +16,11 @@ from tests.site.cities import grid_city
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import catch_up, propose
 from vicinal.admin.imposing import impose
-from vicinal.core.configuration import Mute, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import Kinds
-from vicinal.core.labels import Labels
-from vicinal.core.places import Places
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import Mute, SensorCalibration
 from vicinal.core.timing import Timing
 from vicinal.node.cluster import chain_keeper
 from vicinal.node.messages.cluster import Learn, Propose

@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 from vicinal.cli import main
 from vicinal.cli.commands.synth import SCENARIO_HELP
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import deliveries
 from vicinal.recording.folder import Recording

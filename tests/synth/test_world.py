@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy.stats import kurtosis, skew
 
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.synth import World, make_city
 from vicinal.synth.gaussian import GaussianWorld
 from vicinal.synth.scenarios import SCENARIOS, build

@@ -10,8 +10,8 @@ from tests.api.rig import Protocol, Rig
 from tests.outages.grid import Cell, Town
 from tests.outages.test_labels import contents_of, write_list
 from tests.publisher.town import KnownErrors
-from vicinal.core.configuration import District
 from vicinal.core.errors import Unavailable
+from vicinal.core.settings.configuration import District
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.places import read_places
 from vicinal.site.plan import Contents

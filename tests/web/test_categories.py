@@ -1,5 +1,5 @@
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule
 from vicinal.results.rollup_aqi import aqi
 from vicinal.web.categories import bands_of
 

@@ -12,7 +12,7 @@ from tests.api.test_configurations import KINDS, RING, edited_city
 from tests.web.town import Story, find, grid_city, pixels, visit
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator
-from vicinal.core.configuration import District
+from vicinal.core.settings.configuration import District
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.cells import edited_cells
 from vicinal.site.list_edit import ListEdit

@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from tests.api.rig import REMOTE, START_S, Rig
 from tests.web.halves import EAST, FEEDER, SCHOOL, SIZES, SPOT, WEST, Vague, halves, lose, rule
 from tests.web.town import Story, grid_city, visit
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import time_text
 
 GREY = 167, 173, 181

@@ -7,8 +7,8 @@ from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W, small_city
 from tests.client.test_whole_answers import PLACES, masts
 from tests.web.town import grid_city
-from vicinal.core.city import City
-from vicinal.core.layout import Layout
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.layout import Layout
 from vicinal.synth import make_city
 from vicinal.web.page import STATIC
 from vicinal.web.shapes import shapes_of

@@ -8,8 +8,8 @@ from playwright.sync_api import Error, expect
 
 from tests.api.rig import DARK, Rig, W
 from tests.web.town import Story, find, grid_city, visit
-from vicinal.core.city import City
-from vicinal.core.rules import Rule
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.rules import Rule
 from vicinal.site.cells import edited_cells
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration

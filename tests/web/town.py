@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 
 from tests.api.rig import REMOTE, W
 from tests.publisher.town import LEVELS, KnownErrors
-from vicinal.core.city import City
-from vicinal.core.rules import Rule
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.rules import Rule
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value

@@ -19,7 +19,7 @@ import numpy as np
 from verification.blackbox.city import HOUR, SENSORS, WINDOW_S, City, close_s, window_at
 from verification.blackbox.deployment import HOST, Deployment, StepFailed
 from verification.blackbox.record import Record
-from vicinal.core.roster import roster_digest
+from vicinal.core.sensors.roster import roster_digest
 
 BROKEN = (OSError, http.client.HTTPException)
 

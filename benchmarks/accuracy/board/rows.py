@@ -17,7 +17,7 @@ from benchmarks.accuracy.tape import ALL_CONFIDENCES, CONFIDENCES, KEPT_CONFIDEN
 from benchmarks.alerts import levels
 from benchmarks.estimator import million
 from vicinal.alerts.state import Verdict
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import Source

@@ -10,7 +10,7 @@ from scipy.ndimage import gaussian_filter
 from benchmarks.accuracy.heldout.air import STEP_S, Air, Fire, Squall
 from benchmarks.accuracy.heldout.town import Town, make_town
 from benchmarks.accuracy.heldout.traffic import Traffic
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range

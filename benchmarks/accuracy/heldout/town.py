@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
-from vicinal.core.city import EARTH_RADIUS_M, City
+from vicinal.core.sensors.city import EARTH_RADIUS_M, City
 
 POLE_M = 15.0
 RING_GAP_M = 230.0

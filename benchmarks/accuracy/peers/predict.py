@@ -15,8 +15,8 @@ from benchmarks.accuracy.peers.methods import METHODS
 from benchmarks.accuracy.peers.oracle import oracle
 from benchmarks.accuracy.peers.task import Setup, heard_means, tasks
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE
-from vicinal.core.kinds import Kind
-from vicinal.core.spread import normal_half_width
+from vicinal.core.bounds.spread import normal_half_width
+from vicinal.core.quantities.kinds import Kind
 from vicinal.replay.scoring.truth import ResultNumbering
 
 Z = normal_half_width(KEPT_CONFIDENCE)

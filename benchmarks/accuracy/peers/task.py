@@ -8,7 +8,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from benchmarks.accuracy.cases import TIMING
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.source import Source
 

@@ -16,7 +16,7 @@ from benchmarks.accuracy.peers.predict import predictions
 from benchmarks.accuracy.peers.task import Setup, heard_means
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.widening import Bounds
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.replay.scoring.truth import ResultNumbering
 
 SCENARIOS = ("substation", "front", "scattered", "upwind", "faulty", "blackout", "inside")

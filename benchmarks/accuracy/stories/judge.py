@@ -10,8 +10,8 @@ import numpy as np
 from benchmarks.accuracy.stories.plots import STORIES
 from benchmarks.accuracy.stories.town import Town
 from benchmarks.accuracy.tape import ALL_CONFIDENCES, KEPT_CONFIDENCE
-from vicinal.core.channels import is_leq
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import HOUR_S
 from vicinal.replay.run import Replay
 from vicinal.replay.scoreboard import interval_score

@@ -4,9 +4,9 @@ import numpy as np
 from numpy.random import Generator
 
 from benchmarks.accuracy.stories.town import CALM, Town
-from vicinal.core.events import strength
+from vicinal.core.bounds.events import strength
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
-from vicinal.core.traits import ReadingType, Traits
 
 QUICK = Timing(10, 10)
 

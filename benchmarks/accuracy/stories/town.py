@@ -7,11 +7,11 @@ from functools import cached_property
 import numpy as np
 from scipy.signal import lfilter
 
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.places import Places
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.places import Places
+from vicinal.core.sensors.traits import mean_periods_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame, window_range
 

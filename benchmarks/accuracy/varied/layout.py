@@ -7,7 +7,7 @@ from numpy.random import Generator
 from scipy.spatial import KDTree
 
 from benchmarks.accuracy.varied.draws import bearings, complex_normal, log_uniform
-from vicinal.core.city import EARTH_RADIUS_M, City
+from vicinal.core.sensors.city import EARTH_RADIUS_M, City
 
 MIDDLE_DEGREES = (48.0, 11.0)
 

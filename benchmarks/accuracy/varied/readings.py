@@ -10,7 +10,7 @@ from benchmarks.accuracy.varied.draws import log_uniform
 from benchmarks.accuracy.varied.events import Front, Release
 from benchmarks.accuracy.varied.fields import Field, Term, Wind, draw_terms
 from benchmarks.accuracy.varied.traffic import Streets, Traffic
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 
 Span = tuple[float, float]
 

@@ -14,9 +14,9 @@ from benchmarks.accuracy.varied.fields import Wind, draw_terms, draw_wind
 from benchmarks.accuracy.varied.layout import Town, draw_town
 from benchmarks.accuracy.varied.readings import SPANS, Physics, Readings, draw_physics
 from benchmarks.accuracy.varied.traffic import Streets, draw_traffic
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range

@@ -8,7 +8,7 @@ from scipy.signal import fftconvolve, lfilter
 
 from benchmarks.accuracy.varied.draws import log_uniform
 from benchmarks.accuracy.varied.layout import Town
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 
 PASS_S = 40
 """How long before and after it passes a vehicle is heard."""

@@ -32,9 +32,9 @@ from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
 from vicinal.admin.write_off import describe_loss, last_lost, require_voters, write_off
 from vicinal.core import levels
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
+from vicinal.core.settings.configuration import SharedSettings
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor

@@ -12,15 +12,21 @@ from vicinal.admin import differences
 from vicinal.admin import nodes as node_changes
 from vicinal.admin.request import Request
 from vicinal.core import levels
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.city import City
-from vicinal.core.configuration import SensorCalibration, SharedSettings
 from vicinal.core.errors import InputError
-from vicinal.core.fleet import check_fleet
-from vicinal.core.grouping import grouped, on_hubs
-from vicinal.core.labels import Labels
-from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.rules import check_derived, check_districts, check_places, check_timing, watching_nothing
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.fleet import check_fleet
+from vicinal.core.sensors.grouping import grouped, on_hubs
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import SensorCalibration, SharedSettings
+from vicinal.core.settings.rules import (
+    check_derived,
+    check_districts,
+    check_places,
+    check_timing,
+    watching_nothing,
+)
 from vicinal.core.timing import DAY_S
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after, with_departed

@@ -11,9 +11,9 @@ from vicinal.admin.client import AdminClient, run_locked
 from vicinal.admin.dating import empty_edit
 from vicinal.admin.exchange import Say, catch_up, propose, title
 from vicinal.aio import monotonic_s
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.quorums import Quorum
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import DAY_S, FOREVER, time_text
 from vicinal.replication.acceptance import AskTime, Step, TimeView, entry_for, step_of
 from vicinal.replication.clock import AGREEMENT_S

@@ -8,9 +8,9 @@ import msgspec
 
 from vicinal.admin.changes import Change, work_out
 from vicinal.admin.request import Request
-from vicinal.core.configuration import Mute, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.schedule import LIST_LEAD_WINDOWS
+from vicinal.core.sensors.schedule import LIST_LEAD_WINDOWS
+from vicinal.core.settings.configuration import Mute, SharedSettings
 from vicinal.core.timing import time_text
 from vicinal.site.plan import (
     LEAP_S,

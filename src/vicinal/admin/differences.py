@@ -5,13 +5,13 @@ from typing import Any
 
 import msgspec
 
-from vicinal.core.city import City
-from vicinal.core.configuration import SensorCalibration, SharedSettings
-from vicinal.core.groups import pole_gateways, shown
-from vicinal.core.labels import Labels
-from vicinal.core.places import Places
-from vicinal.core.traits import COLUMNS as TRAITS
-from vicinal.core.traits import reading_types
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.groups import pole_gateways, shown
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.sensors.places import Places
+from vicinal.core.sensors.traits import COLUMNS as TRAITS
+from vicinal.core.sensors.traits import reading_types
+from vicinal.core.settings.configuration import SensorCalibration, SharedSettings
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.sensor_file import Sensors
 

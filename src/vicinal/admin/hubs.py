@@ -10,7 +10,7 @@ from vicinal.admin.nodes import local_ports
 from vicinal.client import Client
 from vicinal.client.survey import survey
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.groups import is_group
 from vicinal.schema.upstream import HubStatus
 from vicinal.site import paths
 from vicinal.site.auth.credentials import require_authority, revoke, rotate

@@ -13,10 +13,10 @@ import msgspec
 from msgspec.structs import replace
 
 from vicinal.admin.differences import some
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import SharedSettings
 from vicinal.site import paths
 from vicinal.site.files import SECRET, unwrap, wrap, write_atomic
 from vicinal.site.keeping import deleting_periods

@@ -11,8 +11,8 @@ from vicinal.admin.apply import apply
 from vicinal.admin.client import connected
 from vicinal.admin.exchange import agreed_now_s, ask_news, peek
 from vicinal.admin.request import Request
-from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.settings.configuration import Mute
 from vicinal.node.messages.cluster import News
 from vicinal.site.site import Site
 

@@ -7,8 +7,8 @@ from typing import Literal
 
 from vicinal.admin.client import AdminClient
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import hub_of, title_of
-from vicinal.core.report import Withheld
+from vicinal.core.reports.report import Withheld
+from vicinal.core.sensors.groups import hub_of, title_of
 from vicinal.node.messages.cluster import Release, Released
 from vicinal.site import paths
 

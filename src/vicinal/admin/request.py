@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.core.configuration import District, Mute
-from vicinal.core.kinds import Kinds
-from vicinal.core.places import Places
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import District, Mute
 from vicinal.site.plan import Contents
 from vicinal.site.site import Site
 

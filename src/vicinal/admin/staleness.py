@@ -23,11 +23,11 @@ import msgspec
 
 from vicinal.admin.differences import rows_of, some
 from vicinal.admin.request import Request
-from vicinal.core import traits
-from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.labels import Labels
-from vicinal.core.places import Places
+from vicinal.core.sensors import traits
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.configuration import Name
 from vicinal.site import paths
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.list_edit import ListEdit

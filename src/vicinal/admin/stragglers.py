@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from vicinal.client import Client
 from vicinal.client.survey import survey
 from vicinal.core.errors import VicinalError
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.groups import is_group
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.site import Site
 

@@ -11,7 +11,7 @@ from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.verdicts import Judge
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
 from vicinal.alerts.state import Correction, decode
-from vicinal.core.rules import SPAN_S_MAX
+from vicinal.core.settings.rules import SPAN_S_MAX
 
 
 def owed_corrections(

@@ -47,8 +47,8 @@ from vicinal.alerts.state import (
 from vicinal.alerts.stoppages import SILENCE_S
 from vicinal.core import levels
 from vicinal.core.arrays import Ints
-from vicinal.core.layout import Layout
-from vicinal.core.rules import DARK, DEFAULT_RULES, Rule
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import DARK, DEFAULT_RULES, Rule
 from vicinal.core.timing import DAY_S, FOREVER, SPAN
 from vicinal.results.block import Summary
 

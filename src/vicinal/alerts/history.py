@@ -5,7 +5,7 @@ from typing import Protocol, TypeVar
 
 from vicinal.alerts.state import Alert, Correction, Key, Link, Part, Retracted, State, decode
 from vicinal.core.errors import Unavailable
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import Summary
 
 R = TypeVar("R", Alert, Correction)

@@ -6,7 +6,7 @@ from itertools import groupby
 from vicinal.alerts.history import History
 from vicinal.alerts.merge import GAP_SPANS_MAX
 from vicinal.alerts.state import State, decode
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 

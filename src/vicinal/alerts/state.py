@@ -15,11 +15,11 @@ import zstandard
 from numpy.typing import NDArray
 
 from vicinal.core import levels
-from vicinal.core.calendar import Calendar
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.core.dates.calendar import Calendar
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.rules import AT, SUSPECT
-from vicinal.core.spread import KNOTS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.settings.rules import AT, SUSPECT
 
 FORMAT, CALENDAR_FORMAT, PLAIN_FORMAT = 6, 5, 4
 """Those of levels 3, 2 and 1. Below level 3, a state none of whose rules has a calendar is in the last."""

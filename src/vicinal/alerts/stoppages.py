@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from vicinal.alerts.lifecycle import identity
 from vicinal.alerts.state import Alert, Event, Known, Step, StoppageAlert
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 from vicinal.core.timing import DAY_S
 from vicinal.site.files import write_atomic
 from vicinal.site.paths import STOPPAGES

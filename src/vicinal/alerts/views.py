@@ -31,8 +31,8 @@ from vicinal.alerts.state import (
     public_rule,
     version_at,
 )
-from vicinal.core.channels import is_leq
-from vicinal.core.rules import AT
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.rules import AT
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site

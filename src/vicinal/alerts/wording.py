@@ -16,8 +16,8 @@ from vicinal.alerts.state import (
     Verdict,
     public_rule,
 )
-from vicinal.core.calendar import Calendar
-from vicinal.core.channels import is_leq
+from vicinal.core.dates.calendar import Calendar
+from vicinal.core.quantities.channels import is_leq
 
 _SUBJECTS = {
     "temperature": "air temperature",

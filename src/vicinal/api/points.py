@@ -19,9 +19,9 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.query.requests import CELLS_PREPARED_MAX, Spot
 from vicinal.api.rows import results_of
 from vicinal.core.arrays import Floats
-from vicinal.core.configuration import Name
-from vicinal.core.estimates import Reason
-from vicinal.core.places import geocentric_m
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.settings.configuration import Name
 from vicinal.places.compiled_rows import CompiledField
 from vicinal.places.interpolator import Interpolator
 from vicinal.places.locator import Locator

@@ -14,10 +14,10 @@ import pyarrow as pa
 
 from vicinal.api.query.entry import Entry
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.configuration import District
-from vicinal.core.kinds import Kinds
-from vicinal.core.rings import as_geojson
+from vicinal.core.geometry.rings import as_geojson
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.configuration import District
 from vicinal.core.timing import time_text
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS

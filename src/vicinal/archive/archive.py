@@ -16,8 +16,8 @@ from vicinal.archive.store import HASTY, PATIENT, Missing, ObjectStore, RetryPol
 from vicinal.archive.tables import layouts
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.archive.tables.parquet import release_memory
-from vicinal.core.archive_settings import Address
 from vicinal.core.errors import Damaged, Refused, Unavailable
+from vicinal.core.settings.archive_settings import Address
 from vicinal.core.timing import SPAN, Timing
 from vicinal.replication.timeline import Retraction
 from vicinal.results.index import Index

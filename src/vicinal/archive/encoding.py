@@ -14,7 +14,7 @@ from vicinal.archive.manifest import File, Generation, Manifest, Part
 from vicinal.archive.tables import blocks, layouts, records, results, tallies, windows
 from vicinal.archive.tables.parquet import Encoded, release_memory
 from vicinal.archive.tables.runs import Run, runs_of
-from vicinal.core.configuration import Name
+from vicinal.core.settings.configuration import Name
 from vicinal.core.timing import HOUR_S, SPAN, Timing
 from vicinal.replication.store import Value, digest_of
 from vicinal.results.block import View

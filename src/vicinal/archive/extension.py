@@ -11,8 +11,8 @@ from vicinal.archive.manifest import Generation, Manifest, Part
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables import compaction, records, results, tallies
 from vicinal.archive.tables.parquet import Encoded
-from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
+from vicinal.core.settings.configuration import Name
 from vicinal.results.index import Index
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import groupby
 
 from vicinal.archive.progress import LEVEL
-from vicinal.core.archive_settings import Address
+from vicinal.core.settings.archive_settings import Address
 from vicinal.site.site import Site
 
 

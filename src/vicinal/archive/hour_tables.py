@@ -11,7 +11,7 @@ from vicinal.archive.hours import Portion, Source, Summed, summed
 from vicinal.archive.tables.results import rows_by_channel, values_of
 from vicinal.archive.tables.runs import Run
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import is_leq
+from vicinal.core.quantities.channels import is_leq
 from vicinal.results import capture
 from vicinal.results.hour_table import HourTable
 from vicinal.results.index import Index

@@ -27,10 +27,10 @@ from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.tables import records
 from vicinal.archive.tables.blocks import Fingerprint
 from vicinal.core import levels
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.core.intervals import Interval
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import Name
 from vicinal.core.threads import ahead
 from vicinal.core.timing import SPAN
 from vicinal.replication.store import Claim, Pointer, Stub, Value, awaits_revision, digest_of

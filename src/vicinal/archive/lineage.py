@@ -17,9 +17,9 @@ from vicinal.archive.progress import Progress
 from vicinal.archive.reader import rebuilt
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.take_up import Awaited, Forked
-from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.intervals import Interval
+from vicinal.core.settings.configuration import Name
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, SPAN
 from vicinal.replication.pack import split_ids

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from vicinal.core.configuration import Name
+from vicinal.core.settings.configuration import Name
 from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.results.versions import raised

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from vicinal.core.configuration import Name
+from vicinal.core.settings.configuration import Name
 from vicinal.core.timing import SPAN, Timing
 
 SPANS = "spans"

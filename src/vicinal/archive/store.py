@@ -14,8 +14,8 @@ from typing import NamedTuple, TypeVar
 import psutil
 import pyarrow.fs
 
-from vicinal.core.archive_settings import S3, Address
 from vicinal.core.errors import Damaged, Refused, Unavailable
+from vicinal.core.settings.archive_settings import S3, Address
 from vicinal.site.files import PUBLIC, make_folder, write_atomic
 from vicinal.site.paths import ARCHIVE_KEYS
 

@@ -10,9 +10,9 @@ import typer
 from vicinal.cli.pipes import saved
 
 if TYPE_CHECKING:
-    from vicinal.core.configuration import District
-    from vicinal.core.kinds import Kinds
-    from vicinal.core.places import Places
+    from vicinal.core.quantities.kinds import Kinds
+    from vicinal.core.sensors.places import Places
+    from vicinal.core.settings.configuration import District
     from vicinal.site.plan import Contents
 
 DistrictsOption = Annotated[

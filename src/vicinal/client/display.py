@@ -8,7 +8,7 @@ from rich.table import Table
 from rich.text import Text
 
 from vicinal.client.survey import CellView, NodeView, Survey
-from vicinal.core.report import TO_DECLARE
+from vicinal.core.reports.report import TO_DECLARE
 from vicinal.core.timing import time_text
 from vicinal.schema.health import Status
 from vicinal.schema.upstream import HubStatus

@@ -24,13 +24,13 @@ import pyarrow.compute as pc
 from vicinal.client.client import Client, Step, named, path_with
 from vicinal.client.transport import Answer
 from vicinal.core.arrays import Ints
-from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration, SensorCalibration
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import CODES, LEQ, Kinds
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import CODES, LEQ, Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import Traits
+from vicinal.core.settings.configuration import CellConfiguration, SensorCalibration
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import FOREVER, HOUR_S, SPAN, Timing
-from vicinal.core.traits import Traits
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.periods import STEP_S

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client.client import Client, path_with
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.core.threads import ahead
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.results import capture, hour_table

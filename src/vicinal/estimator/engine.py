@@ -8,10 +8,10 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.estimates import Estimates, Observations
-from vicinal.core.kinds import LEQ
-from vicinal.core.layout import Layout
-from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
+from vicinal.core.bounds.estimates import Estimates, Observations
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
+from vicinal.core.quantities.kinds import LEQ
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
 from vicinal.estimator.intervals.grounds import LONG_AGO

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.events import strength
-from vicinal.core.kinds import KindSpec
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.events import strength
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.covariance.transforms import Scale, scale_of
 
 LEQ_OFFSET_MAX_DB = 45.0

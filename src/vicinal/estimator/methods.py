@@ -7,7 +7,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.estimates import Reason
+from vicinal.core.bounds.estimates import Reason
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import Kernel
 from vicinal.estimator.fit.whittle import Fitter

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.estimates import Observations, Reason
-from vicinal.core.layout import Layout
-from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.bounds.estimates import Observations, Reason
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.answers import RowEstimates, answer
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.intervals.coverage import CoverageAudit, PublishedBounds

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Observations
+from vicinal.core.bounds.estimates import Observations
 from vicinal.core.timing import FOREVER
 from vicinal.estimator.columnwise import median, nanmean, nanmedian, zeroed
 from vicinal.estimator.covariance.kernel import RESOLUTION

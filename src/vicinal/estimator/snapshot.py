@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import Transform
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import Transform
+from vicinal.core.sensors.city import EARTH_RADIUS_M
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.intervals.grounds import LONG_AGO
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.model import KindModel

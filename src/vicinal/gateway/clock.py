@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from vicinal.core.process import boot_id as _boot_id
 from vicinal.core.process import suspended_s as _suspended_s
-from vicinal.core.report import SKEW_S_MAX
-from vicinal.core.report import TOLERANCE_S as TOLERANCE_S
+from vicinal.core.reports.report import SKEW_S_MAX
+from vicinal.core.reports.report import TOLERANCE_S as TOLERANCE_S
 
 JUMP_S = 1.5
 SLEW_S = 1.0

@@ -2,7 +2,7 @@
 
 import time
 
-from vicinal.core.report import Receipt, Withheld
+from vicinal.core.reports.report import Receipt, Withheld
 from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Clock
 from vicinal.gateway.clock_history import ClockHistory
 from vicinal.gateway.filing import Filing

@@ -7,9 +7,9 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.report import Assignment, ChainProof
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.reports.report import Assignment, ChainProof
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.site import paths
 from vicinal.site.files import version_of, write_atomic
 from vicinal.site.gateway_file import GatewayFile, Link

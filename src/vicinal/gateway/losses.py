@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from vicinal.core.report import DROPPED_S
+from vicinal.core.reports.report import DROPPED_S
 
 NAMES_MAX = 64
 """For each cause."""

@@ -4,8 +4,8 @@ import math
 import time
 from dataclasses import dataclass
 
-from vicinal.core.report import Assignment, ChainProof, Outcome, Receipt
-from vicinal.core.schedule import Schedule
+from vicinal.core.reports.report import Assignment, ChainProof, Outcome, Receipt
+from vicinal.core.sensors.schedule import Schedule
 from vicinal.gateway.clock_check import ClockCheck
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.gateway.spool.spool import Entry, Spool

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.report import SKEW_S_MAX, decode_report
+from vicinal.core.reports.report import SKEW_S_MAX, decode_report
 from vicinal.core.timing import DAY_S
 from vicinal.gateway.clock import CRYSTAL, DOUBT_S, EARLY_S, TOLERANCE_S, TimeBase
 from vicinal.gateway.core import GatewayCore

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import HOUR_S
 from vicinal.gateway.filing import Filing
 from vicinal.gateway.spool.message_log import Readings

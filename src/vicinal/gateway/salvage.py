@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
-from vicinal.core.report import Report, decode_report
-from vicinal.core.schedule import Term
-from vicinal.core.translation import translated
+from vicinal.core.reports.report import Report, decode_report
+from vicinal.core.reports.translation import translated
+from vicinal.core.sensors.schedule import Term
 from vicinal.gateway.filing import Filing
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry

@@ -3,7 +3,7 @@
 import time
 import zlib
 
-from vicinal.core.report import WITHHELD_PERIODS_MAX, Withheld
+from vicinal.core.reports.report import WITHHELD_PERIODS_MAX, Withheld
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import TOLERANCE_S, TimeBase
 from vicinal.gateway.clock_history import ClockHistory, Ended

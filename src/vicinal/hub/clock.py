@@ -4,7 +4,7 @@ import math
 import time
 from pathlib import Path
 
-from vicinal.core.report import SKEW_S_MAX, Receipt
+from vicinal.core.reports.report import SKEW_S_MAX, Receipt
 from vicinal.gateway.clock import JUMP_S, Clock
 from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.gateway.memo import Memo

@@ -13,12 +13,12 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.hub_list import Group, HubLists, HubTerm
-from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Term, place_of
+from vicinal.core.quantities.kinds import Kinds, KindSpec
+from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Term, place_of
+from vicinal.core.sensors.traits import mean_periods_s, periods_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s, periods_s
 from vicinal.gateway.inputs.readings import Sensors
 from vicinal.gateway.windowing.mean_dating import MeanDating
 from vicinal.hub.readings import KIND_BITS

@@ -6,7 +6,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.gateway.notices import DROPS, Tally
 from vicinal.hub.running import Running
 

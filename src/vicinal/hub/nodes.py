@@ -15,9 +15,17 @@ import msgspec
 from vicinal import __version__
 from vicinal.core import levels
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.core.groups import hub_sender
-from vicinal.core.hub_list import CHUNK_BYTES, AskChunk, AskIndex, Delivery, HubIndex, HubLists, HubRequest
-from vicinal.core.report import CONTENT_TYPE, FORMAT, Batch, Outcome, Receipt, decode_report
+from vicinal.core.reports.report import CONTENT_TYPE, FORMAT, Batch, Outcome, Receipt, decode_report
+from vicinal.core.sensors.groups import hub_sender
+from vicinal.core.sensors.hub_list import (
+    CHUNK_BYTES,
+    AskChunk,
+    AskIndex,
+    Delivery,
+    HubIndex,
+    HubLists,
+    HubRequest,
+)
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import peer_name, serial_of, trusting
 from vicinal.site.hub_file import HubFile

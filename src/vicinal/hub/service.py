@@ -14,7 +14,7 @@ import uvloop
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.gateway.folder import locked
 from vicinal.gateway.inputs.settings import Inputs, read_inputs
 from vicinal.gateway.losses import Saved, sendable

@@ -12,11 +12,11 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import has_leq, limits_of
-from vicinal.core.kinds import CODES, Kinds
-from vicinal.core.report import PLAIN_FORMAT, SAMPLES_FORMAT
-from vicinal.core.roster import MEANS_FORMAT
-from vicinal.core.sentinels import sentinels
+from vicinal.core.quantities.channels import has_leq, limits_of
+from vicinal.core.quantities.kinds import CODES, Kinds
+from vicinal.core.quantities.sentinels import sentinels
+from vicinal.core.reports.report import PLAIN_FORMAT, SAMPLES_FORMAT
+from vicinal.core.sensors.roster import MEANS_FORMAT
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB
 from vicinal.gateway.imputation.spreads import error_sds, priors_of

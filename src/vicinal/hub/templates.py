@@ -19,8 +19,8 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KindSpec
-from vicinal.core.signs import TELLING_NUMBERS
+from vicinal.core.hints.signs import TELLING_NUMBERS
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.gateway.inputs.documents import time_in
 from vicinal.gateway.inputs.parsers import Parser

@@ -12,7 +12,7 @@ import msgspec
 
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
+from vicinal.core.reports.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.clock import HubClock
 from vicinal.hub.nodes import Nodes, ShutOut

@@ -6,8 +6,8 @@ import socket
 import time
 from pathlib import Path
 
-from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.live.deployment import Deployment
 from vicinal.live.field import devices

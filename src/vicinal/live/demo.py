@@ -15,10 +15,10 @@ import pyarrow.compute as pc
 
 from vicinal.client import Client, NotPublished
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
 from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.process import usable_cores
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
 from vicinal.live.scenario import Scene, Story

@@ -6,12 +6,12 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
-from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import HUMIDITY, Kind
+from vicinal.core.quantities.kinds import HUMIDITY, Kind
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import ReadingType, SensorRole, Traits, mean_periods_s
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.core.timing import HOUR_S, Timing
-from vicinal.core.traits import ReadingType, SensorRole, Traits, mean_periods_s
 from vicinal.site.plan import Contents
 
 GAIN, OFFSET, HUMIDITY_GAIN = 0.524, 5.75, -0.0862

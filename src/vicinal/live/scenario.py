@@ -14,9 +14,9 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import HUMIDITY, Kind
+from vicinal.core.quantities.kinds import HUMIDITY, Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.live import fleet
 from vicinal.recording.periods import Outage, Phase

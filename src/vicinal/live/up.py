@@ -8,7 +8,7 @@ from pathlib import Path
 import psutil
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import pole_gateways
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.live.deployment import Deployment, in_groups
 from vicinal.site import paths
 from vicinal.site.input_secrets import make_secrets

@@ -5,7 +5,7 @@
 #include <string.h>
 
 enum { WIDTH = 28, KNOTS = 6, CURVE = 2 * KNOTS };
-/* As in `core.estimates.Reason`. */
+/* As in `core.bounds.estimates.Reason`. */
 enum { KNOWN = 0, NO_NEIGHBOURS = 2, NEVER_SEEN = 4 };
 
 /* The neighbours of one spot that have a value, nearest first. */

@@ -21,7 +21,7 @@ from vicinal.aio import Background, monotonic_s, together
 from vicinal.core import levels
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
-from vicinal.core.report import DATAGRAMS_LEVEL
+from vicinal.core.reports.report import DATAGRAMS_LEVEL
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.archiving.service import Archiving
 from vicinal.node.cell import HeldCell, replica_config

@@ -12,7 +12,7 @@ from itertools import pairwise, takewhile
 from pathlib import Path
 
 from vicinal.aio import monotonic_s
-from vicinal.core.archive_settings import Address, ArchiveSettings
+from vicinal.core.settings.archive_settings import Address, ArchiveSettings
 from vicinal.core.timing import DAY_S, SPAN
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import KeepsAll

@@ -7,8 +7,8 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Ints, group_means
-from vicinal.core.city import City
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.groups import is_group
 from vicinal.outages.record import Gateway
 
 NEAREST = 12

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from vicinal.alerts.state import Key
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.outages.record import Gateway, Record, Spell, hold_windows
 

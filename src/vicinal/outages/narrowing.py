@@ -19,7 +19,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints, group_means
-from vicinal.core.estimates import DistrictError
+from vicinal.core.bounds.estimates import DistrictError
 
 NEIGHBOURS = 9
 """So many silent gateways around each of a district's own may narrow it."""

@@ -11,12 +11,12 @@ import numpy as np
 
 from vicinal.alerts.state import Key, Verdict, decode
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.estimates import Reason
-from vicinal.core.events import strength
-from vicinal.core.layout import Layout
-from vicinal.core.rules import AT
-from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import AT
 from vicinal.outages.narrowing import Narrowing, SilentSensors
 from vicinal.results.block import Block, View
 from vicinal.results.derived import measured

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from vicinal.alerts import state as alert_state
 from vicinal.alerts.history import History
 from vicinal.core import levels
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import DAY_S
 from vicinal.outages.adjacency import Adjacency
 from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows

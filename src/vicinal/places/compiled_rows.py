@@ -7,8 +7,8 @@ import numpy as np
 
 from vicinal import native
 from vicinal.core.arrays import Floats
-from vicinal.core.estimates import Reason
-from vicinal.core.spread import CONFIDENCE_DEFAULT, KNOTS, offsets_at
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, KNOTS, offsets_at
 from vicinal.estimator.covariance.transforms import KNEE
 from vicinal.places import interpolator, unsampled
 from vicinal.places.interpolator import Field, passing_widths, rows_in, widths_of, with_unseen_hot_spots

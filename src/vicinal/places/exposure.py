@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
-from vicinal.core.channels import leq_channel
-from vicinal.core.rules import Rule
+from vicinal.core.quantities.channels import leq_channel
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import time_text
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index

@@ -7,7 +7,7 @@ however well a spot's neighbours agree. `journal/places.md` has the trials.
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.estimator.columnwise import nanmedian
 
 OUTLYING = 6

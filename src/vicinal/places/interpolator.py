@@ -9,13 +9,13 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.estimates import Reason
-from vicinal.core.events import strength
-from vicinal.core.kinds import KindSpec
-from vicinal.core.layout import Layout
-from vicinal.core.places import geocentric_m
-from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.covariance.transforms import ROOT, RootScale, scale_of
 from vicinal.places import hot_spots, unsampled
 from vicinal.places.kriging import Neighbourhoods

@@ -2,8 +2,8 @@
 
 from functools import cached_property
 
-from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.layout import Layout
 from vicinal.places.hot_spots import is_few
 from vicinal.places.interpolator import Interpolator, Spots
 from vicinal.results.block import SensorRows, Suspects

@@ -13,7 +13,7 @@ from scipy.spatial import KDTree
 from scipy.special import stdtrit
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.places import hot_spots
 from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods
 from vicinal.places.tree import Tree

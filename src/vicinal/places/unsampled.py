@@ -10,7 +10,7 @@ import numpy as np
 from scipy.special import stdtrit
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import TAIL_FREEDOM, Surface
 

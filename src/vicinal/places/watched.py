@@ -13,12 +13,12 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import DERIVED_FROM
-from vicinal.core.layout import Layout
-from vicinal.core.places import geocentric_m
-from vicinal.core.rules import Rule
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.quantities.kinds import DERIVED_FROM
+from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.surface import Network
 from vicinal.results.block import Block, Cause, Doubt, SensorRows, View, Watched

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices

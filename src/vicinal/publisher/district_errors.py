@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import DistrictError, Reason
+from vicinal.core.bounds.estimates import DistrictError, Reason
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import subset_sd, sums
 from vicinal.results.block import SensorRows

@@ -3,9 +3,9 @@
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import kind_of
-from vicinal.core.estimates import Evidence, Reason
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.estimates import Evidence, Reason
+from vicinal.core.quantities.channels import kind_of
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import HOUR_S
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices

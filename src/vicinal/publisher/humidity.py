@@ -10,9 +10,8 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.configuration import HUMIDITY_ASSUMED, CellConfiguration
 from vicinal.core.errors import InputError
-from vicinal.core.report import (
+from vicinal.core.reports.report import (
     SAMPLES_FORMAT,
     Report,
     decode_report,
@@ -22,6 +21,7 @@ from vicinal.core.report import (
     part_type,
     received_counts,
 )
+from vicinal.core.settings.configuration import HUMIDITY_ASSUMED, CellConfiguration
 
 UNKNOWN_SD = 75.0
 """Of a humidity that did not come. Even a bound at 0.5, which is 0.67 of this, reaches from 0 to 100%."""

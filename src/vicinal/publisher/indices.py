@@ -3,9 +3,9 @@
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.channels import has_leq, is_leq, kind_of
-from vicinal.core.kinds import CHANNELS
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import has_leq, is_leq, kind_of
+from vicinal.core.quantities.kinds import CHANNELS
+from vicinal.core.settings.layout import Layout
 from vicinal.results.imputed_tails import tails_of
 
 

@@ -7,8 +7,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.estimates import DistrictError, Reason
-from vicinal.core.layout import Layout
+from vicinal.core.bounds.estimates import DistrictError, Reason
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.districts import revised_rows
 from vicinal.results.block import Block, DistrictRows, Overlay, SensorRows, View
 

@@ -8,8 +8,8 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.observations import GainsAndOffsets
 from vicinal.results.block import Block, View
 from vicinal.results.limits import only_for

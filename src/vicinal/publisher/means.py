@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import has_leq
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.layout import Layout
-from vicinal.core.report import Report, error_sds, received_counts
+from vicinal.core.quantities.channels import has_leq
+from vicinal.core.reports.report import Report, error_sds, received_counts
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
 from vicinal.publisher.observations import GainsAndOffsets
 from vicinal.results.block import Block, PeriodMeans
 from vicinal.results.columns import rounded_up

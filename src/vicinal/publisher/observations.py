@@ -7,10 +7,10 @@ from operator import itemgetter
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, has_part
-from vicinal.core.report_columns import Columns
-from vicinal.core.report_list import ReportList
+from vicinal.core.bounds.estimates import Observations
+from vicinal.core.reports.report import Report, has_part
+from vicinal.core.reports.report_columns import Columns
+from vicinal.core.reports.report_list import ReportList
 from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block, Parts
 from vicinal.results.columns import rounded_up

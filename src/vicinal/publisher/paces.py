@@ -6,9 +6,9 @@ import numpy as np
 
 from vicinal.alerts.judging.samples import HEARD_SHARE_MIN
 from vicinal.core.arrays import Ints
-from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
-from vicinal.core.traits import mean_periods_s
+from vicinal.core.sensors.traits import mean_periods_s
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.publisher.heard import STANDS_S_MAX
 from vicinal.screening.memory import NEVER, Memory
 

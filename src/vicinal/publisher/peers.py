@@ -4,7 +4,7 @@ import numpy as np
 from scipy.special import stdtrit
 
 from vicinal.core.arrays import Floats
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
 
 PEERS_MIN = 3
 _UPPER = 0.5 + np.array(CONFIDENCES) / 2

@@ -14,13 +14,13 @@ import numpy as np
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
-from vicinal.core.groups import is_group
-from vicinal.core.layout import Layout
-from vicinal.core.report import PARTS_LEVEL
-from vicinal.core.rules import Rule
+from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.reports.report import PARTS_LEVEL
+from vicinal.core.sensors.groups import is_group
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX

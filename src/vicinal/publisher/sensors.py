@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.estimates import DistrictError, Estimates, Reason
+from vicinal.core.bounds.estimates import DistrictError, Estimates, Reason
+from vicinal.core.quantities.channels import limits_of
 from vicinal.publisher import limits
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import GainsAndOffsets, Received

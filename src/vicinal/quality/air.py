@@ -13,8 +13,8 @@ import pyarrow.parquet as pq
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import HUMIDITY, KindSpec
-from vicinal.core.rules import Rule
+from vicinal.core.quantities.kinds import HUMIDITY, KindSpec
+from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import HOUR_S
 from vicinal.quality.calibration import UNIT, Air, Calibration
 from vicinal.quality.days import Day, Network

@@ -15,7 +15,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.days import HOURS
 from vicinal.quality.neighbours import DAY_HOURS_MIN, SAME_SPOT_M, Neighbours, columns, mean, median, nearest
 

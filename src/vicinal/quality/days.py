@@ -14,11 +14,11 @@ import pyarrow.compute as pc
 from vicinal.client.client import Client
 from vicinal.client.hours import HourFetcher
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.city import EARTH_RADIUS_M
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import EARTH_RADIUS_M
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.quality.neighbours import median
 from vicinal.recording.folder import Recording

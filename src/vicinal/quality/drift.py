@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.neighbours import DAY_HOURS_MIN, NEIGHBOURS_MIN, Neighbours, median
 
 WEEK, WEEK_DAYS_MIN = 7, 3

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 
 NEAR_M = 30_000
 SAME_SPOT_M = 100

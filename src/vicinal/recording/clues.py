@@ -13,11 +13,11 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.core.headings import is_identifier, names_quantities, unit_subject, units_in_text, words_of
-from vicinal.core.kinds import KindSpec
-from vicinal.core.signs import is_factor, is_own_name_sign, is_sign, is_telling, units_in_value
-from vicinal.core.stated_zone import describes_times, names_other_zone, speaks_of_zones, zone_in
-from vicinal.core.units import fits, is_by_volume, is_unit
+from vicinal.core.hints.headings import is_identifier, names_quantities, unit_subject, units_in_text, words_of
+from vicinal.core.hints.signs import is_factor, is_own_name_sign, is_sign, is_telling, units_in_value
+from vicinal.core.hints.stated_zone import describes_times, names_other_zone, speaks_of_zones, zone_in
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.quantities.units import fits, is_by_volume, is_unit
 from vicinal.recording import zone_clues
 from vicinal.recording.tables.batches import TableBatch, try_cast
 from vicinal.recording.tables.table import TableHeader

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.recording.rows import Readings, read_readings
 from vicinal.recording.tables.times import format_time
 from vicinal.recording.writer import RowWriter

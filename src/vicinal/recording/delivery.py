@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame, Source

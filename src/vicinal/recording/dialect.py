@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.headings import (
+from vicinal.core.hints.headings import (
     UnitColumn,
     is_value_name,
     may_name_quantities,
@@ -21,9 +21,9 @@ from vicinal.core.headings import (
     unit_in_name,
     words_of,
 )
-from vicinal.core.kinds import DEFAULT_KINDS, Kind
-from vicinal.core.signs import SYSTEMS, coded_system, has_factor
-from vicinal.core.units import SAME, conversion_of, fits, is_by_volume
+from vicinal.core.hints.signs import SYSTEMS, coded_system, has_factor
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
+from vicinal.core.quantities.units import SAME, conversion_of, fits, is_by_volume
 from vicinal.recording.clues import Clues
 from vicinal.recording.file_times import FileTimes, TimeOptions
 from vicinal.recording.quantities import Quantities

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError
-from vicinal.core.stated_zone import hint_of_zone, zone_in
+from vicinal.core.hints.stated_zone import hint_of_zone, zone_in
 from vicinal.core.timing import DAY_S
 from vicinal.recording import zone_clues
 from vicinal.recording.clues import Clues

@@ -8,14 +8,14 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.fleet import check_means
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds, read_kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.fleet import check_means
+from vicinal.core.sensors.traits import ReadingType, mean_periods_s, reading_types
 from vicinal.core.timing import HOUR_S, Timing
 from vicinal.core.toml import read_toml
-from vicinal.core.traits import ReadingType, mean_periods_s, reading_types
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.rows import Readings, read_readings, read_span_s, span_of
 from vicinal.recording.sensors import read_sensors

@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.roster import SENSORS_MAX
-from vicinal.core.units import is_by_volume
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.units import is_by_volume
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.roster import SENSORS_MAX
 from vicinal.recording.conflicts import Conflicts, drop_conflicts, find_conflicts
 from vicinal.recording.dialect import (
     Dialect,

@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from vicinal.core import traits
-from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
-from vicinal.core.labels import LABELS_MAX
+from vicinal.core.sensors import traits
+from vicinal.core.sensors.labels import LABELS_MAX
+from vicinal.core.settings.configuration import District
 from vicinal.recording.tables.table import column_name
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")

@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from vicinal.core.city import City
-from vicinal.core.configuration import SensorCalibration
-from vicinal.core.kinds import Kinds
-from vicinal.core.labels import Labels
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.recording.list_columns import CALIBRATION, label_heading
 from vicinal.recording.sensors import listed_columns, listed_rows
 from vicinal.recording.tables.table import write_rows

@@ -8,9 +8,9 @@ import numpy as np
 import shapely
 
 from vicinal.core.arrays import Floats
-from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
-from vicinal.core.rings import ACROSS_M_MAX, M_A_DEGREE, unwrapped
+from vicinal.core.geometry.rings import ACROSS_M_MAX, M_A_DEGREE, unwrapped
+from vicinal.core.settings.configuration import District
 from vicinal.recording.list_columns import COLUMNS
 from vicinal.recording.positions import parse_position
 from vicinal.recording.tables.table import Mistakes

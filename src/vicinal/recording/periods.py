@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.sensors.city import City
 from vicinal.recording.sensors import not_listed
 from vicinal.recording.tables.table import Mistakes, read_rows, write_rows
 from vicinal.recording.tables.times import format_time, parse_lone_time_s

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from vicinal.core.errors import InputError
-from vicinal.core.places import PLACES_MAX, Places
+from vicinal.core.sensors.places import PLACES_MAX, Places
 from vicinal.recording.list_columns import POSITION_NAMES
 from vicinal.recording.positions import parse_position
 from vicinal.recording.sensors import check_id

@@ -15,9 +15,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City, numbered
 from vicinal.core.errors import InputError
-from vicinal.core.packed_ids import PackedIds
+from vicinal.core.sensors.city import City, numbered
+from vicinal.core.sensors.packed_ids import PackedIds
 from vicinal.recording.list_columns import CALIBRATION, COLUMNS, Columns
 from vicinal.recording.positions import parse_position
 from vicinal.recording.stated import TraitsParser

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import EARTH_RADIUS_M, City
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import on_hubs
-from vicinal.core.places import geocentric_m
+from vicinal.core.sensors.city import EARTH_RADIUS_M, City
+from vicinal.core.sensors.grouping import on_hubs
+from vicinal.core.sensors.places import geocentric_m
 from vicinal.recording.tables.table import parse_number
 
 REACH_M_MIN = 10_000.0

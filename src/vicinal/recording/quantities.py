@@ -10,9 +10,9 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools
-from vicinal.core.headings import is_other_quantity, stands_for, stated_quantity, words_of
-from vicinal.core.kinds import KindSpec
-from vicinal.core.units import fits
+from vicinal.core.hints.headings import is_other_quantity, stands_for, stated_quantity, words_of
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.quantities.units import fits
 from vicinal.recording.tables.batches import TableBatch
 
 

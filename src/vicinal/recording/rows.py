@@ -9,12 +9,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.headings import unit_column
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds
-from vicinal.core.traits import mean_periods_s, period_ends_s
-from vicinal.core.units import conversion_of
+from vicinal.core.hints.headings import unit_column
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.quantities.units import conversion_of
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import mean_periods_s, period_ends_s
 from vicinal.recording.sensors import not_listed, parse_kind
 from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
 

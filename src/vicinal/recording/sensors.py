@@ -13,16 +13,16 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from vicinal.core import traits
 from vicinal.core.arrays import Ints
-from vicinal.core.city import City
-from vicinal.core.configuration import SensorCalibration
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import grouped
-from vicinal.core.groups import pole_gateways, shown
-from vicinal.core.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
-from vicinal.core.labels import VALUE_CHARACTERS_MAX, Labels
-from vicinal.core.roster import SENSORS_MAX
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, HUMIDITY, Kinds, KindSpec
+from vicinal.core.sensors import traits
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.groups import pole_gateways, shown
+from vicinal.core.sensors.labels import VALUE_CHARACTERS_MAX, Labels
+from vicinal.core.sensors.roster import SENSORS_MAX
+from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.recording.list_columns import (
     ALL_COLUMNS,
     CALIBRATION,

@@ -7,8 +7,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 

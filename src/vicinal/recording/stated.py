@@ -7,14 +7,14 @@ from typing import TypeVar
 
 import numpy as np
 
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import ReadingType, SensorRole, Traits, mean_periods_s
 from vicinal.core.timing import DAY_S
-from vicinal.core.traits import ReadingType, SensorRole, Traits, mean_periods_s
 from vicinal.recording.tables.table import parse_number
 
 Cells = tuple[str, ...]
-"""One row's, under `core.traits.COLUMNS`."""
+"""One row's, under `core.sensors.traits.COLUMNS`."""
 E = TypeVar("E", bound=IntEnum)
 _SIGNS = "", "mean", "evid"
 """A list states traits only if a cell begins so. Asset lists have their own `role`, such as roadside."""

@@ -4,11 +4,11 @@ import re
 from itertools import pairwise
 from pathlib import Path
 
-from vicinal.core import headings
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.stated_zone import describes_times
-from vicinal.core.units import SAME, conversion_of, fits, is_unit
+from vicinal.core.hints import headings
+from vicinal.core.hints.stated_zone import describes_times
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.quantities.units import SAME, conversion_of, fits, is_unit
 from vicinal.recording.tables.table import TableHeader, rows_around
 
 _FIGURE = re.compile(r"\s*[-+]?\d|(?!\W*(utc|gmt)).*\d:\d\d", re.IGNORECASE)

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from vicinal.core.arrays import Bools
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import write_outages, write_phases
 from vicinal.recording.rows import Readings

@@ -7,9 +7,9 @@ from importlib.resources import files
 from itertools import pairwise
 from zoneinfo import available_timezones
 
-from vicinal.core.headings import is_key_heading, is_unshipped, words_of
-from vicinal.core.signs import is_sign
-from vicinal.core.stated_zone import describes_times, is_plain_word, speaks_of_zones, zone_in
+from vicinal.core.hints.headings import is_key_heading, is_unshipped, words_of
+from vicinal.core.hints.signs import is_sign
+from vicinal.core.hints.stated_zone import describes_times, is_plain_word, speaks_of_zones, zone_in
 
 _OFFSET = re.compile(
     r"(^|[\s(=]|\d:\d\d(\.\d+)?)[-+−](?!00:?00)(0\d|1[0-4]):[0-5]\d|\d:\d\d ?[-+−](?!00)\d{4}"

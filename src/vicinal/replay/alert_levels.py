@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 
 from vicinal.alerts.settling import shown
 from vicinal.alerts.state import Level, State, decode
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 from vicinal.core.timing import Timing
 from vicinal.results.block import Summary
 

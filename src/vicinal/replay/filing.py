@@ -8,10 +8,10 @@ from typing import TypeVar
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.city import City
-from vicinal.core.kinds import Kinds
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.windowing.buffer import ReadingBuffer

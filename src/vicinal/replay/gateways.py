@@ -13,9 +13,9 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import VicinalError
-from vicinal.core.groups import is_group
-from vicinal.core.kinds import Kinds
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.groups import is_group
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.arrivals import Arrivals

@@ -3,9 +3,9 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.hub_list import Group, HubLists, HubTerm
-from vicinal.core.kinds import Kinds
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.hub.lists import Lists
 from vicinal.hub.readings import Readings

@@ -9,8 +9,8 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
 from vicinal.replay.run import Publication, Replay
 from vicinal.results.block import Rows
 from vicinal.results.parquet import results_writer

@@ -10,9 +10,9 @@ import numpy as np
 
 from vicinal.alerts.state import LOADED
 from vicinal.core.arrays import Ints
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage, Phase

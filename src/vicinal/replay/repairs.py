@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.errors import InputError
-from vicinal.core.groups import pole_gateways
-from vicinal.core.layout import Layout
+from vicinal.core.sensors.groups import pole_gateways
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing, time_text
-from vicinal.core.zones import zone_of
 from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import window_range

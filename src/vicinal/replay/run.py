@@ -6,12 +6,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from vicinal.core.city import City
-from vicinal.core.configuration import CellConfiguration
-from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES, Places
 from vicinal.core.process import core_count
-from vicinal.core.rules import DEFAULT_RULES, Rule, for_each_place
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import DEFAULT_RULES, Rule, for_each_place
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.source import Frame, Source, kinds_of

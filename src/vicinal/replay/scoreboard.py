@@ -10,8 +10,8 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints, group_means
-from vicinal.core.channels import is_leq
-from vicinal.core.kinds import CHANNELS
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import CHANNELS
 from vicinal.recording.periods import Phase
 from vicinal.replay.scoring.truth import ResultNumbering, Truth
 from vicinal.results.table import SCOPES, STATS

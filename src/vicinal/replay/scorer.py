@@ -7,9 +7,9 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DERIVED, Kinds
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.quantities.kinds import DERIVED, Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.source import Frame, Source, kinds_of, window_range

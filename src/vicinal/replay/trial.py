@@ -4,9 +4,9 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from vicinal.core.estimates import Reason
-from vicinal.core.layout import Layout
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Publication, Replay

@@ -5,8 +5,8 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from vicinal.aio import monotonic_s
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, Timing, time_text
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.durable_state import DurableState

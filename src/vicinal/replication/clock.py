@@ -14,8 +14,8 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
-from vicinal.core.configuration import TimeEntry
 from vicinal.core.process import KernelClock
+from vicinal.core.settings.configuration import TimeEntry
 from vicinal.replication.gateway_clocks import AGREEMENT_S as AGREEMENT_S
 from vicinal.replication.gateway_clocks import EARLIEST_S, GatewayClocks, Offsets
 from vicinal.replication.gateway_clocks import GATEWAY_MEMORY_S as GATEWAY_MEMORY_S

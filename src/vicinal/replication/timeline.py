@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from vicinal.core.configuration import TimeEntry
+from vicinal.core.settings.configuration import TimeEntry
 
 STEP_S = 60
 """Nodes may take up a time this far before the site's newest, and wait that out."""

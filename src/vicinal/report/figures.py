@@ -11,10 +11,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import leq_channel
-from vicinal.core.events import whole_room
-from vicinal.core.kinds import KindSpec
-from vicinal.core.spread import offsets_at
+from vicinal.core.bounds.events import whole_room
+from vicinal.core.bounds.spread import offsets_at
+from vicinal.core.quantities.channels import leq_channel
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.report.calendar import Calendar, Day
 from vicinal.report.limits import COUNTED, NOISE, Limit
 from vicinal.report.sums import Sums, daily_mean

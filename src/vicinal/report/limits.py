@@ -9,7 +9,7 @@ import msgspec
 import pyarrow as pa
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.recording.sensors import any_kind
 from vicinal.recording.tables.table import NOT_TEXT, Mistakes, parse_number, read_header, read_rows
 from vicinal.schema.csv import as_written

@@ -10,7 +10,7 @@ import pyarrow as pa
 from vicinal.client.client import Client
 from vicinal.client.export import confirmed_cells
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.report import page, tables
 from vicinal.report.calendar import Calendar
 from vicinal.report.events import Events, read_events

@@ -7,8 +7,8 @@ from enum import IntEnum, StrEnum
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
-from vicinal.core.spread import NORMAL_CURVE
+from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.bounds.spread import NORMAL_CURVE
 
 CADENCE_S_MAX = 900
 """Slow sensors may be this long between readings, unless they are known to take longer."""

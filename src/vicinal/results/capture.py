@@ -3,9 +3,9 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.layout import Layout
-from vicinal.core.traits import mean_periods_s, periods_s
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.sensors.traits import mean_periods_s, periods_s
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import Parts, Summary
 from vicinal.results.exact import decibels, energy
 from vicinal.results.rollup import GAP_SHARE_MAX

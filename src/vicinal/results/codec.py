@@ -15,8 +15,8 @@ import numpy as np
 import zstandard
 
 from vicinal.core.arrays import Bools, Ints
+from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.core.errors import Damaged, VicinalError
-from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.results.block import (
     NO_STANDING,
     NO_SUSPECTS,

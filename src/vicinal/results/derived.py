@@ -12,12 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.estimates import Reason
-from vicinal.core.heat import FORMULAS, HEAT_INDEX_FROM_C
-from vicinal.core.kinds import DERIVED_FROM, Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.spread import KNOTS
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.heat import FORMULAS, HEAT_INDEX_FROM_C
+from vicinal.core.quantities.kinds import DERIVED_FROM, Kinds
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import DistrictRows, SensorRows, Summary, View
 
 CURVE_STEPS = 16

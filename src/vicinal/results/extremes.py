@@ -3,7 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.spread import CONFIDENCES, KNOTS
+from vicinal.core.bounds.spread import CONFIDENCES, KNOTS
 from vicinal.results.rollup import GAP_SHARE_MAX, SIDES, VERSION_BASE, Rolled, gap_offsets, with_base
 
 EXTREMES = {"min": ("avg", False), "max": ("avg", True), "leq_min": ("leq", False), "leq_max": ("leq", True)}

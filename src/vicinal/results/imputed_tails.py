@@ -1,7 +1,7 @@
 """The tails of the error that a gateway makes when it imputes missed readings.
 
-Both tables have shape (4, 2, KNOTS): a curve (see `core.spread`) for a linear kind, a concentration, the
-plain average of decibels, and their Leq.
+Both tables have shape (4, 2, KNOTS): a curve (see `core.bounds.spread`) for a linear kind, a concentration,
+the plain average of decibels, and their Leq.
 A gateway scales its deviations so that its own hold-outs fall within its `calibration.HALF_WIDTHS`,
 so the curves add only some slack and the far tails. A missed puff of smoke or loud event can only raise
 an average, so those reach further up than down.
@@ -10,7 +10,7 @@ an average, so those reach further up than down.
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.kinds import CHANNELS, Kinds
+from vicinal.core.quantities.kinds import CHANNELS, Kinds
 
 LINEAR, CONCENTRATION, DECIBELS, ENERGY = range(4)
 

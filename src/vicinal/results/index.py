@@ -8,10 +8,10 @@ import pyarrow as pa
 
 from vicinal.core import levels
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.events import whole_rooms
-from vicinal.core.kinds import CHANNELS
-from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.bounds.events import whole_rooms
+from vicinal.core.quantities.kinds import CHANNELS
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.layout import Layout
 from vicinal.results.rollup import NO_ROOM
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import ResultTable

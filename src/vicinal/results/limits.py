@@ -7,7 +7,7 @@ channel's own pair, and then with the first and the end of each run of rows that
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import CHANNELS
+from vicinal.core.quantities.kinds import CHANNELS
 
 
 def only_for(wide: Floats, own: Floats, channel: Ints, chosen: Bools) -> Floats:

@@ -9,9 +9,9 @@ from collections.abc import Iterable
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.layout import Layout
-from vicinal.core.spread import KNOT_Z
+from vicinal.core.bounds.spread import KNOT_Z
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import HOUR_S, Timing
 from vicinal.results import rollup
 from vicinal.results.block import PeriodMeans, View

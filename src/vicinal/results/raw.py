@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.configuration import HUMIDITY_ASSUMED, CellConfiguration
 from vicinal.core.errors import InputError
-from vicinal.core.layout import Layout
+from vicinal.core.settings.configuration import HUMIDITY_ASSUMED, CellConfiguration
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import SensorRows
 from vicinal.results.table import Values
 

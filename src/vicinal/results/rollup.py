@@ -23,12 +23,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.core.errors import Damaged
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CHANNELS, CODES, LEQ
-from vicinal.core.layout import Layout
-from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import CHANNELS, CODES, LEQ
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import DistrictRows, Rows, SensorRows
 from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of, log, trimmed
 from vicinal.results.limits import of_rows

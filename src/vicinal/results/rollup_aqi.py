@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.results.rollup import SIDES, VERSION_BASE, Rolled, gap_offsets, with_base
 
 PM25 = DEFAULT_KINDS.named("pm25")

@@ -4,10 +4,10 @@ from functools import lru_cache
 
 import msgspec
 
-from vicinal.core.channels import leq_channel
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.quantities.channels import leq_channel
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.results.block import View
 from vicinal.results.extremes import EXTREMES
 from vicinal.results.table import PLAIN, STATS

@@ -10,12 +10,12 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq, kind_of
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CHANNELS, CODES, Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.places import NO_PLACES, Places
-from vicinal.core.spread import offsets_at
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.spread import offsets_at
+from vicinal.core.quantities.channels import is_leq, kind_of
+from vicinal.core.quantities.kinds import CHANNELS, CODES, Kinds
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.layout import Layout
 from vicinal.results import limits
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 from vicinal.results.fullness import fullness

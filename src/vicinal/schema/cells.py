@@ -2,9 +2,9 @@
 
 import msgspec
 
-from vicinal.core.configuration import SensorCalibration
-from vicinal.core.kinds import KindSpec
-from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.configuration import SensorCalibration
 
 
 class CellInfo(msgspec.Struct):

@@ -5,9 +5,9 @@ import time
 from collections.abc import Sequence
 from zoneinfo import ZoneInfo
 
+from vicinal.core.dates.iso_time import parse_iso
+from vicinal.core.dates.packed_dates import looks_packed
 from vicinal.core.errors import InputError
-from vicinal.core.iso_time import parse_iso
-from vicinal.core.packed_dates import looks_packed
 
 YEAR_3000_S = 32_503_680_000
 """The latest time that a reader may name. A larger number is in milliseconds."""

@@ -20,7 +20,7 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kind, KindSpec
+from vicinal.core.quantities.kinds import Kind, KindSpec
 from vicinal.results.block import Cause
 from vicinal.screening import signatures
 from vicinal.screening.neighbours import SAMPLE, WITNESSES, GatewayNeighbours, Neighbours

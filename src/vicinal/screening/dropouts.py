@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.rules import Rule
+from vicinal.core.settings.rules import Rule
 from vicinal.results.block import Cause
 from vicinal.screening.buddy import DEAD, GROSS, QUORUM, BuddyCheck
 from vicinal.screening.doubts import WHOLE_MIN

@@ -8,9 +8,9 @@ from hashlib import blake2b
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.city import EARTH_RADIUS_M
-from vicinal.core.kinds import CODES, Kinds
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import CODES, Kinds
+from vicinal.core.sensors.city import EARTH_RADIUS_M
+from vicinal.core.settings.layout import Layout
 from vicinal.estimator.snapshot import MOVED_M
 from vicinal.results.block import Cause, Standing
 from vicinal.results.columns import Column, pack, unpack

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.nearest import nearest_chosen
+from vicinal.core.geometry.nearest import nearest_chosen
 
 WITNESSES = 12
 SAMPLE = 300

@@ -9,11 +9,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.grouping import failing_together, on_hubs
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.layout import Layout
-from vicinal.core.rules import Rule
-from vicinal.core.sentinels import sentinels
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.sentinels import sentinels
+from vicinal.core.sensors.grouping import failing_together, on_hubs
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import Rule
 from vicinal.results.block import Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, TIE, BuddyCheck, Scores
 from vicinal.screening.doubts import Doubts

@@ -7,7 +7,7 @@ takes its place: a huge one would block its district's alerts, and a tiny one pu
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.screening.memory import Memory, first_steps
 
 CAUTION = 1.5

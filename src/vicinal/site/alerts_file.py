@@ -10,11 +10,11 @@ from urllib.parse import parse_qsl, urlsplit
 import msgspec
 from msgspec import Meta
 
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
 from vicinal.core.toml import read_toml
-from vicinal.core.zones import zone_of
 from vicinal.site import paths
 from vicinal.site.files import SECRET, make_folder, write_atomic
 from vicinal.site.settings import is_loopback

@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
-from vicinal.core.configuration import District, Ring
 from vicinal.core.errors import InputError
-from vicinal.core.rings import ACROSS_M_MAX, distance_m
+from vicinal.core.geometry.rings import ACROSS_M_MAX, distance_m
+from vicinal.core.sensors.city import City
+from vicinal.core.settings.configuration import District, Ring
 from vicinal.recording.tables.table import NOT_TEXT, text_lines
 
 ID_PROPERTIES = ("district_id", "district", "id")

@@ -3,9 +3,9 @@
 from functools import partial
 from weakref import WeakValueDictionary
 
-from vicinal.core.configuration import CellConfiguration, Name
-from vicinal.core.kinds import Kinds
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.configuration import CellConfiguration, Name
+from vicinal.core.settings.layout import Layout
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
 from vicinal.site.plan import Configuration, place_lists

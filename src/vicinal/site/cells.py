@@ -10,11 +10,11 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints, group_means
-from vicinal.core.city import City, east_m, north_m
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.packed_ids import PackedIds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City, east_m, north_m
+from vicinal.core.sensors.packed_ids import PackedIds
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.placement import Zones, place

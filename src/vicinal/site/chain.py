@@ -9,9 +9,9 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core.configuration import Mute, Name, SharedSettings
 from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.configuration import Mute, Name, SharedSettings
 from vicinal.core.timing import FOREVER, NOTICE_S
 from vicinal.site.epochs import CellEpochs
 from vicinal.site.membership import Membership

@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kind, Kinds, KindSpec, Ranges
-from vicinal.core.roster import MEANS_FORMAT, Roster
-from vicinal.core.schedule import Schedule, Term, place_of
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind, Kinds, KindSpec, Ranges
+from vicinal.core.sensors.roster import MEANS_FORMAT, Roster
+from vicinal.core.sensors.schedule import Schedule, Term, place_of
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.tls import trusting

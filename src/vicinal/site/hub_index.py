@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
-from vicinal.core.groups import is_group, pole_gateways
-from vicinal.core.hub_list import Group, HubIndex, HubLists, HubTerm, IndexedTerm
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.groups import is_group, pole_gateways
+from vicinal.core.sensors.hub_list import Group, HubIndex, HubLists, HubTerm, IndexedTerm
+from vicinal.core.sensors.roster import Roster
 from vicinal.site.gateway_file import links_to
 from vicinal.site.plan import Configuration
 from vicinal.site.schedules import Changes, chain_proof

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import Damaged
-from vicinal.core.hub_list import HubIndex, HubLists
-from vicinal.core.report import ChainProof
+from vicinal.core.reports.report import ChainProof
+from vicinal.core.sensors.hub_list import HubIndex, HubLists
 from vicinal.site import paths
 from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
 from vicinal.site.hub_file import HubFile

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.configuration import Name, SharedSettings
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import Name, SharedSettings
 
 
 class Keeping(NamedTuple):

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.city import City, hashes_of
+from vicinal.core.sensors.city import City, hashes_of
 from vicinal.site.sensor_file import Sensors
 
 GATEWAYS_AT_ONCE = 2000

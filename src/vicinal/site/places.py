@@ -6,9 +6,9 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.places import CELL_PLACES_MAX, NO_PLACES, Places, geocentric_m
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.places import CELL_PLACES_MAX, NO_PLACES, Places, geocentric_m
 from vicinal.recording.positions import CITY_M_MIN
 from vicinal.site.plan import Cell
 

@@ -18,14 +18,14 @@ from typing import Any
 import msgspec
 
 from vicinal.core import levels
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.city import City
-from vicinal.core.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.labels import Labels
-from vicinal.core.places import NO_PLACES, Places
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.quorums import Quorum
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.labels import Labels
+from vicinal.core.sensors.places import NO_PLACES, Places
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.timing import Timing
 from vicinal.site import paths, sensor_file
 from vicinal.site.auth.signatures import Sign, make_proof, proves

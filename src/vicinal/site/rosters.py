@@ -3,7 +3,7 @@
 from functools import lru_cache
 from typing import NamedTuple
 
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.roster import Roster
 from vicinal.site.cells import by_gateway, replicas_for
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from vicinal.core.report import ChainProof
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule, Term
+from vicinal.core.reports.report import ChainProof
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.core.timing import DAY_S
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site

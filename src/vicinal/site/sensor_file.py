@@ -22,9 +22,9 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
 from vicinal.core.errors import Damaged
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.roster import Roster
 from vicinal.site.files import ENVELOPE_BYTES, unwrap, version_of, wrap, wrapped_format
 from vicinal.site.sensor_table import SensorTable, encode_table
 

@@ -17,8 +17,8 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City, roster_traits
-from vicinal.core.roster import Roster, roster_digest
+from vicinal.core.sensors.city import City, roster_traits
+from vicinal.core.sensors.roster import Roster, roster_digest
 
 _COLUMNS = {
     "lat": "<f8",

@@ -11,9 +11,9 @@ from typing import ClassVar
 
 import msgspec
 
-from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.timing import Timing
 from vicinal.core.toml import read_toml
 from vicinal.site import paths

@@ -10,9 +10,9 @@ from typing import TypeVar
 import msgspec
 
 from vicinal.core import levels
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged
-from vicinal.core.rules import DEFAULT_RULES
+from vicinal.core.settings.configuration import SharedSettings
+from vicinal.core.settings.rules import DEFAULT_RULES
 from vicinal.site import alerts_file, paths
 from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Settings

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core.archive_settings import Address, ArchiveSettings
-from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.core.layout import Layout
-from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.settings.archive_settings import Address, ArchiveSettings
+from vicinal.core.settings.configuration import CellConfiguration, Name, SharedSettings
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import check_derived, check_districts, check_places, check_timing
 from vicinal.site import paths
 from vicinal.site.cell_lists import CellLists
 from vicinal.site.chain import Chain

@@ -9,12 +9,12 @@ import math
 import msgspec
 import numpy as np
 
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, TooNew
-from vicinal.core.kinds import Kinds
-from vicinal.core.rules import check_timing
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.traits import Traits
+from vicinal.core.settings.configuration import SharedSettings
+from vicinal.core.settings.rules import check_timing
 from vicinal.core.timing import Timing
-from vicinal.core.traits import Traits
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
 from vicinal.site.plan import Cell, Configuration

@@ -4,8 +4,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.sensors.city import City
 from vicinal.synth.noise import key_of, lattice
 from vicinal.synth.streets import snap_to_street, to_degrees
 

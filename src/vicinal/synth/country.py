@@ -6,12 +6,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import grouped
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.rows import Readings
 from vicinal.recording.slots import by_window

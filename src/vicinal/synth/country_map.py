@@ -6,8 +6,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
-from vicinal.core.halving import halve
+from vicinal.core.geometry.halving import halve
+from vicinal.core.sensors.city import City
 from vicinal.recording.positions import misplaced
 from vicinal.synth.streets import to_degrees
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.synth.noise import key_of, mix, normal
 from vicinal.synth.world import Spots, World
 

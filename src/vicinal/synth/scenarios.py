@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.recording.periods import Outage, Phase
 from vicinal.synth.city import make_city
 from vicinal.synth.gaussian import GaussianWorld

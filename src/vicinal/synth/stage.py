@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.recording.periods import Outage, Phase
 from vicinal.synth.city import REMOTE_DISTRICT
 from vicinal.synth.noise import key_of

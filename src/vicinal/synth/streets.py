@@ -3,7 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import EARTH_RADIUS_M
+from vicinal.core.sensors.city import EARTH_RADIUS_M
 
 ORIGIN_LAT, ORIGIN_LON = 45.0, -8.0  # open sea, so that no real place is suggested
 BLOCK_M = np.array([110.0, 80.0])

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
 from vicinal.synth.noise import key_of, lattice, smooth_step
 from vicinal.synth.patterns import Air, Points
 

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.quantities.kinds import Kind, Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import DAY_S
 from vicinal.synth.noise import Hashes, key_of, lattice, mix, normal, smooth_step, uniform, wander
 from vicinal.synth.patterns import Air, Eddy, Points, bursts, eddies, puffs

@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.rules import Rule
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.settings.rules import Rule
 from vicinal.results.rollup_aqi import BANDS
 
 _AQI = [name.capitalize() for *_, name in BANDS]

@@ -18,10 +18,10 @@ from vicinal.api.query import first
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes import immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
-from vicinal.core.channels import is_leq
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import pole_gateways
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.results.block import Summary, View
 from vicinal.results.capture import due_shares
 from vicinal.results.selection import Selection

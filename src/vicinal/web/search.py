@@ -8,9 +8,9 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.groups import pole_gateways
-from vicinal.core.kinds import DERIVED_FROM, Kinds
+from vicinal.core.quantities.kinds import DERIVED_FROM, Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.site.plan import Configuration
 from vicinal.site.sensor_file import Sensors
 from vicinal.site.sensor_table import folded

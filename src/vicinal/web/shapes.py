@@ -7,9 +7,9 @@ import numpy as np
 from scipy.spatial import Delaunay, KDTree
 
 from vicinal.core.arrays import Floats, Ints, group_means
-from vicinal.core.configuration import District
-from vicinal.core.groups import is_group
-from vicinal.core.layout import Layout
+from vicinal.core.sensors.groups import is_group
+from vicinal.core.settings.configuration import District
+from vicinal.core.settings.layout import Layout
 
 SQUARES = 90
 """One sensor stands for each of SQUARES x SQUARES squares, which bounds the work and calms the borders."""

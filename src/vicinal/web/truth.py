@@ -3,7 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.site import paths
 from vicinal.site.site import Site
 

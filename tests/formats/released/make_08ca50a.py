@@ -28,7 +28,7 @@ from vicinal.site.folder import Site, create_site
 
 from tests.formats.running import NODES, Running, key, pack, to_columns
 from vicinal.alerts import rules
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.gateway import datagram
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.sensors import write_sensors

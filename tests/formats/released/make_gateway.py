@@ -17,7 +17,7 @@ import pytest
 
 from tests.gateway.pole import START, Pole
 from tests.gateway.test_proof import drift_offline, live, settle
-from vicinal.core.report import Receipt
+from vicinal.core.reports.report import Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.strangers import Strangers

@@ -25,7 +25,7 @@ from vicinal.admin.changes import work_out
 from vicinal.admin.request import Request
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.permissions import STORE
 from vicinal.replication.store import StoredReport

@@ -2,7 +2,7 @@
 
 from functools import cache, partial
 
-from vicinal.core.report import PATIENCE_S_A_GATEWAY
+from vicinal.core.reports.report import PATIENCE_S_A_GATEWAY
 from vicinal.gateway.uplink import transport_choice
 from vicinal.live import warm
 from vicinal.node.ingest import receipts

@@ -14,7 +14,7 @@ from vicinal.alerts.judging.watches import Watch
 from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.state import Event, Key, Known, Level, Mark, Phase, Track, Verdict, notice_rule
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 from vicinal.results.block import Summary
 
 RECEDE_S = 60

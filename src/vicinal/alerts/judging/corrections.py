@@ -39,7 +39,7 @@ from vicinal.alerts.state import (
 )
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import Unavailable
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import FOREVER
 from vicinal.results.block import Summary
 

@@ -24,9 +24,9 @@ from vicinal.alerts.judging.streaks import Days, Streak, days_at
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.state import HOUR, SeriesIndex, Shares, State, Terms
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.channels import is_leq
-from vicinal.core.events import whole_rooms
-from vicinal.core.kinds import DERIVED_FROM
+from vicinal.core.bounds.events import whole_rooms
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import DERIVED_FROM
 from vicinal.core.timing import HOUR_S, SPAN
 from vicinal.results.rollup import SIDES
 

@@ -18,7 +18,7 @@ from vicinal.alerts.judging.samples import Sample
 from vicinal.alerts.judging.verdicts import LAG_S, Judge, windows_in
 from vicinal.alerts.state import SeriesIndex, State, Terms
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import FOREVER
 from vicinal.results.block import CADENCE_S_MAX, Summary
 

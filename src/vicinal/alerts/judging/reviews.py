@@ -9,7 +9,7 @@ from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.reviewed import Reviewed
 from vicinal.alerts.judging.verdicts import windows_in
 from vicinal.alerts.state import Key, Part, State, Track
-from vicinal.core.rules import SPAN_S_MAX
+from vicinal.core.settings.rules import SPAN_S_MAX
 from vicinal.core.timing import SPAN
 
 LONG_WINDOWS = 90

@@ -11,11 +11,11 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.estimates import Reason
-from vicinal.core.events import whole_rooms
-from vicinal.core.layout import Layout
-from vicinal.core.spread import KNOT_Z
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.events import whole_rooms
+from vicinal.core.bounds.spread import KNOT_Z
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.settings.layout import Layout
 from vicinal.results import rollup
 from vicinal.results.block import Cause, Heard, Summary, View
 from vicinal.results.derived import measured

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kinds
-from vicinal.core.spread import KNOTS
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.results.derived import derived_offsets, derived_shift, derived_value
 
 

@@ -13,10 +13,10 @@ import numpy as np
 
 from vicinal.alerts.state import Terms
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.calendar import Calendar
-from vicinal.core.spread import KNOTS
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.core.dates.calendar import Calendar
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.timing import DAY_S, Timing
-from vicinal.core.zones import zone_of
 from vicinal.results import rollup
 from vicinal.results.extremes import extreme_hour
 from vicinal.results.periods import QUARTER_S, hours_from, starting_before, windows_of

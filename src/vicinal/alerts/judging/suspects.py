@@ -9,9 +9,9 @@ from vicinal.alerts.judging.samples import level, linear
 from vicinal.alerts.judging.watches import Watch, place_rows, place_suspects
 from vicinal.alerts.state import SUSPECTS_MAX
 from vicinal.core.arrays import Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.kinds import DERIVED_FROM
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import DERIVED_FROM
+from vicinal.core.settings.layout import Layout
 from vicinal.results.block import Cause, Summary, View
 from vicinal.results.derived import derived_value
 

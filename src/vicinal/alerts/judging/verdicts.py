@@ -23,12 +23,12 @@ from vicinal.alerts.judging.spans import Spans, derived_spans
 from vicinal.alerts.judging.watches import Watch, WatchSampler, unshown
 from vicinal.alerts.state import JUDGED, SeriesIndex, Shares, State, Terms, Verdict
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq, leq_channel, limits_of
-from vicinal.core.events import whole_rooms
-from vicinal.core.kinds import DERIVED_FROM
-from vicinal.core.layout import Layout
-from vicinal.core.rules import AT, Rule
-from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
+from vicinal.core.bounds.events import whole_rooms
+from vicinal.core.bounds.spread import KNOT_Z, KNOTS, offsets_at
+from vicinal.core.quantities.channels import is_leq, leq_channel, limits_of
+from vicinal.core.quantities.kinds import DERIVED_FROM
+from vicinal.core.settings.layout import Layout
+from vicinal.core.settings.rules import AT, Rule
 from vicinal.core.timing import FOREVER
 from vicinal.results import rollup
 from vicinal.results.block import Summary

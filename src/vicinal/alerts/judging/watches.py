@@ -23,10 +23,10 @@ from vicinal.alerts.judging.samples import (
     shared_places,
 )
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.kinds import DERIVED_FROM
-from vicinal.core.layout import Layout
-from vicinal.core.spread import KNOTS
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.core.quantities.channels import is_leq
+from vicinal.core.quantities.kinds import DERIVED_FROM
+from vicinal.core.settings.layout import Layout
 from vicinal.results import rollup
 from vicinal.results.block import Summary, View
 

@@ -25,7 +25,7 @@ from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import Alert, Correction, Level, Link
 from vicinal.alerts.status import Head
 from vicinal.alerts.views import AlertView, NoticeView, WarningView
-from vicinal.core.rules import CORRECTION, WATCHDOG
+from vicinal.core.settings.rules import CORRECTION, WATCHDOG
 
 RESOLVED_RESEND_S = 300
 CORRECTION_SHOWN_S = 3600

@@ -6,8 +6,8 @@ import numpy as np
 from scipy.spatial import ConvexHull, QhullError
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import EARTH_RADIUS_M
-from vicinal.core.rings import cut_at_180, unwrapped
+from vicinal.core.geometry.rings import cut_at_180, unwrapped
+from vicinal.core.sensors.city import EARTH_RADIUS_M
 from vicinal.site.plan import Configuration
 
 MARGIN_KM = 0.1

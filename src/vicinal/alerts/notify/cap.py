@@ -15,7 +15,7 @@ from vicinal.alerts import wording
 from vicinal.alerts.notify.areas import Shape, outline, shapes_of
 from vicinal.alerts.state import Alert, Event, Known, Link, Terms
 from vicinal.alerts.views import AlertView, Views, WarningView
-from vicinal.core.kinds import DERIVED
+from vicinal.core.quantities.kinds import DERIVED
 from vicinal.site.site import Site
 
 CAP = "urn:oasis:names:tc:emergency:cap:1.2"

@@ -28,7 +28,7 @@ from vicinal.alerts.notify.snapshot import RECENT_S
 from vicinal.alerts.notify.webhook import CONNECTIONS_MAX, Message, post_message
 from vicinal.alerts.stoppages import OwnDark, Stoppage
 from vicinal.alerts.views import AlertView, Views
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 
 LIST_S = 2.0
 TURN_S = 8.0

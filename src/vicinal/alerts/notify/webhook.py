@@ -30,7 +30,7 @@ from vicinal.alerts.notify.receiver import Receiver, is_too_large, recall, remem
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
-from vicinal.core.rules import CORRECTION, WATCHDOG
+from vicinal.core.settings.rules import CORRECTION, WATCHDOG
 from vicinal.site import paths
 
 BACKLOG_S = 3600

@@ -27,7 +27,7 @@ from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
 from vicinal.api.routes.latest import owner_fragment
 from vicinal.api.rows import joined
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import pole_gateways
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection

@@ -14,7 +14,7 @@ from vicinal.api.rollups.cache import SERIES, Cache, Key
 from vicinal.archive import manifest
 from vicinal.archive.span import ArchivedSpan
 from vicinal.core.arrays import Ints
-from vicinal.core.configuration import Name
+from vicinal.core.settings.configuration import Name
 from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
 from vicinal.results.codec import PackedDistricts, PackedSensors, decode_configuration
 from vicinal.results.index import Index

@@ -18,9 +18,9 @@ from numpy.typing import NDArray
 from vicinal.archive.tables.parquet import checked
 from vicinal.archive.tables.windows import STATE
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.configuration import Name
+from vicinal.core.bounds.spread import KNOTS
 from vicinal.core.errors import Damaged
-from vicinal.core.spread import KNOTS
+from vicinal.core.settings.configuration import Name
 from vicinal.replication.store import Value
 from vicinal.results.block import SensorRows, View
 from vicinal.results.codec import PackedSensors, decode_configuration

@@ -8,7 +8,7 @@ from typing import Any
 
 from vicinal.api.http.transfers import Transfers
 from vicinal.api.http.turns import FairQueue, Turns
-from vicinal.core.report import BATCH_BYTES_MAX
+from vicinal.core.reports.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded, RateLimited
 
 READS_PER_S = 8000

@@ -9,9 +9,9 @@ from aiohttp import web
 from vicinal.api.http.routing import ARROW, CSV, GEOJSON, JSON, Param, choice
 from vicinal.api.node import ReadNode
 from vicinal.api.query.partial import Omissions
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
-from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.results.block import View
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import ALL_SCOPES, PLAIN, STATS

@@ -14,7 +14,7 @@ from vicinal.api.node import ReadNode
 from vicinal.api.outages import wording
 from vicinal.api.outages.ranking import Ranker, districts_of
 from vicinal.api.query.alerts import reader_of
-from vicinal.core.labels import Labelled
+from vicinal.core.sensors.labels import Labelled
 from vicinal.core.timing import FOREVER
 from vicinal.outages.incidents import Incident, Silence, together_windows
 from vicinal.outages.pages import Findings, PageReader

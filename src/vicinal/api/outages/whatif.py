@@ -11,8 +11,8 @@ from vicinal.alerts.views import rule_view
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import AskWhatIf, Stored
 from vicinal.core.errors import Unavailable
-from vicinal.core.places import NO_PLACES
-from vicinal.core.rules import for_each_place
+from vicinal.core.sensors.places import NO_PLACES
+from vicinal.core.settings.rules import for_each_place
 from vicinal.results.block import Summary
 from vicinal.results.codec import decode, encode
 from vicinal.schema.upstream import Upstream

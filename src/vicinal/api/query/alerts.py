@@ -32,7 +32,7 @@ from vicinal.api.query.own_blocks import OwnBlocks
 from vicinal.api.query.stoppages import StoppageReader
 from vicinal.core.arrays import Bools
 from vicinal.core.errors import InputError, VicinalError
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 from vicinal.site import alerts_file

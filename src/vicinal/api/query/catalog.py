@@ -8,10 +8,10 @@ from pathlib import Path
 from vicinal.archive.archive import Archive
 from vicinal.archive.reader import ArchiveReader
 from vicinal.archive.store import HASTY, RetryPolicy
-from vicinal.core.archive_settings import Address
-from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.settings.archive_settings import Address
+from vicinal.core.settings.configuration import Name
 from vicinal.replication.store import NotOnDisk, Value
 from vicinal.results.index import Index
 from vicinal.results.selection import Box

@@ -16,7 +16,7 @@ from vicinal.alerts.state import Alert, StoppageAlert
 from vicinal.alerts.status import AlertStatus
 from vicinal.alerts.stoppages import OVERDUE_S, Stoppage
 from vicinal.api.node import ReadNode
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 from vicinal.core.timing import FOREVER
 
 SETTLE_S = 10.0

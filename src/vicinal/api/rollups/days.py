@@ -24,8 +24,8 @@ from vicinal.archive.encoding import cuts_of
 from vicinal.archive.manifest import SCOPES
 from vicinal.archive.store import Missing
 from vicinal.archive.tables import compaction, tallies
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.errors import Damaged
-from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import DAY_S, HOUR_S, SPAN
 from vicinal.results import hour_table
 from vicinal.results.periods import Period, days_from, hours_from, starting_before, windows_of

@@ -8,7 +8,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import HourTables
 from vicinal.api.rollups.days import DayFiles
 from vicinal.api.rollups.hourly import HourSource
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import SPAN
 from vicinal.results import hour_table
 from vicinal.results.periods import windows_of

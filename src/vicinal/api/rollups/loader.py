@@ -22,7 +22,7 @@ from vicinal.api.rollups.days import Day, DayFiles, tables_of
 from vicinal.archive.tables import tallies
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import CHANNELS
+from vicinal.core.quantities.kinds import CHANNELS
 from vicinal.replication.store import SPAN, digest_of
 from vicinal.results.block import View
 from vicinal.results.index import Index

@@ -18,7 +18,7 @@ from vicinal.api.rows import Result, items, results_of
 from vicinal.api.workers import WORKERS
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import CHANNELS
+from vicinal.core.quantities.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, HOUR_S, Timing, time_text
 from vicinal.results.extremes import EXTREMES, extreme_hour
 from vicinal.results.period_tallies import of_periods

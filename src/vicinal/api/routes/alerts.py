@@ -31,7 +31,7 @@ from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.alerts import AlertReader, Corrected, Hindsight, reader_of
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.rules import AT, DARK, SUSPECT
+from vicinal.core.settings.rules import AT, DARK, SUSPECT
 from vicinal.core.timing import FOREVER
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import number, one_of, time_s

@@ -16,9 +16,9 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Blocks, Stored
 from vicinal.api.rollups import days
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import shown
-from vicinal.core.places import NO_PLACES
-from vicinal.core.traits import Traits
+from vicinal.core.sensors.groups import shown
+from vicinal.core.sensors.places import NO_PLACES
+from vicinal.core.sensors.traits import Traits
 from vicinal.replication.store import FOREVER
 from vicinal.results.codec import for_export
 from vicinal.results.versions import raised

@@ -20,10 +20,10 @@ from vicinal.api.http.params import KIND
 from vicinal.api.http.routing import JSON, Param, Route
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.core import groups
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.labels import Labels, has_all
-from vicinal.core.traits import SensorRole, Traits
+from vicinal.core.sensors import groups
+from vicinal.core.sensors.labels import Labels, has_all
+from vicinal.core.sensors.traits import SensorRole, Traits
 from vicinal.outages.adjacency import middle_of
 from vicinal.recording.tables.table import column_name
 from vicinal.schema.directory import GatewayPage, ListedGateway, ListedSensor, SensorPage

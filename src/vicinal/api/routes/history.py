@@ -34,9 +34,9 @@ from vicinal.api.rollups.periods import check_length
 from vicinal.api.routes.excerpts import assemble, format_param, in_part
 from vicinal.api.rows import CityResults
 from vicinal.core import levels
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
-from vicinal.core.zones import zone_of
 from vicinal.replication.trust import Windows
 from vicinal.results.periods import STEP_S, windows_of
 from vicinal.results.selection import HISTORY_STATS, Selection

@@ -13,8 +13,8 @@ from vicinal.api.query.requests import HourTables
 from vicinal.api.rollups.periods import check_length, oldest_served_s
 from vicinal.api.routes.cells import cell_of
 from vicinal.core import levels
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.timing import DAY_S, HOUR_S
-from vicinal.core.zones import zone_of
 from vicinal.results.periods import hours_from, starting_before
 from vicinal.schema.cells import HourPage
 from vicinal.schema.text import time_s

@@ -20,9 +20,9 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.query.partial import Omissions
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param, in_part
 from vicinal.core.arrays import Ints
-from vicinal.core.estimates import Reason
-from vicinal.core.groups import pole_gateways
-from vicinal.core.groups import shown as shown_gateway
+from vicinal.core.bounds.estimates import Reason
+from vicinal.core.sensors.groups import pole_gateways
+from vicinal.core.sensors.groups import shown as shown_gateway
 from vicinal.core.timing import time_text
 from vicinal.results.block import Cause, View
 from vicinal.results.selection import Selection

@@ -17,8 +17,8 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.rows import Result, fragment
 from vicinal.core.errors import Unavailable
-from vicinal.core.groups import is_group, pole_gateways
-from vicinal.core.rules import DARK
+from vicinal.core.sensors.groups import is_group, pole_gateways
+from vicinal.core.settings.rules import DARK
 from vicinal.outages import record
 from vicinal.results.selection import Selection
 from vicinal.schema.health import coverage_of

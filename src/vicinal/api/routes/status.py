@@ -17,8 +17,8 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
 from vicinal.archive.archive import retractions_of
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.core.groups import is_group
-from vicinal.core.report import CONTENT_TYPE, content_type
+from vicinal.core.reports.report import CONTENT_TYPE, content_type
+from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import DEADLINE_S, time_text
 from vicinal.schema.health import SilentGateway, Status
 from vicinal.schema.upstream import NodeStatus

@@ -11,7 +11,7 @@ from vicinal.api.outages.ranking import order_in
 from vicinal.api.query.requests import AskWhatIf
 from vicinal.api.routes.directory import in_force, wanted_labels
 from vicinal.core.errors import InputError
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.groups import is_group
 from vicinal.schema.errors import NotFound
 from vicinal.schema.text import number
 from vicinal.schema.whatif import DistrictIf, WhatIf

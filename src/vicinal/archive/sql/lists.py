@@ -4,8 +4,8 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.archive.sql.source import Source, Wanted
-from vicinal.core import traits
-from vicinal.core.groups import shown
+from vicinal.core.sensors import traits
+from vicinal.core.sensors.groups import shown
 from vicinal.site.site import Site
 
 _TEXTS = ("id", "sensor_id", "kind", "gateway_id", "district_id")

@@ -13,8 +13,8 @@ from vicinal.archive.sql.scans import scan_hours, scan_windows
 from vicinal.archive.sql.source import Source
 from vicinal.archive.tables import results
 from vicinal.archive.tables.parquet import TIME
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.errors import InputError
-from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.site.site import Site
 
 _RESULTS = """

@@ -17,7 +17,7 @@ from vicinal.archive.sql.contents import CellSpan, Contents
 from vicinal.archive.sql.source import Wanted, between, during, having
 from vicinal.archive.tables import results
 from vicinal.core.arrays import Ints
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.threads import ahead
 from vicinal.core.timing import HOUR_S, SPAN
 from vicinal.results.periods import windows_of

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import zstandard
 
-from vicinal.core.city import City
-from vicinal.core.kinds import Kinds
-from vicinal.core.layout import Layout
-from vicinal.core.places import Places
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.places import Places
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.results.columns import Column, pack, unpack
 from vicinal.results.index import Index

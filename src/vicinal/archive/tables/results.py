@@ -16,8 +16,8 @@ from vicinal.archive.tables import parquet
 from vicinal.archive.tables.parquet import TEXT, TIME
 from vicinal.archive.tables.runs import Run
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import is_leq
-from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
+from vicinal.core.quantities.channels import is_leq
 from vicinal.results.block import DistrictRows
 from vicinal.results.index import Index
 from vicinal.results.periods import PERIOD_REASONS, period_values

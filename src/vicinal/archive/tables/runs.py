@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.configuration import Name
+from vicinal.core.settings.configuration import Name
 from vicinal.replication.store import Value
 from vicinal.results.block import DistrictRows, PeriodMeans, SensorRows, View
 from vicinal.results.capture import readings_alone

@@ -21,9 +21,9 @@ from numpy.typing import NDArray
 from vicinal.archive.tables.parquet import release_memory
 from vicinal.archive.tables.runs import SLICE_VALUES, Run
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.configuration import Name
+from vicinal.core.bounds.estimates import Reason
 from vicinal.core.errors import Damaged
-from vicinal.core.estimates import Reason
+from vicinal.core.settings.configuration import Name
 from vicinal.replication.store import digest_of
 from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, Rows, SensorRows, View
 from vicinal.results.index import Index

@@ -15,7 +15,7 @@ from vicinal.archive.tables.blocks import CURVE_COLUMNS
 from vicinal.archive.tables.parquet import TEXT, TIME
 from vicinal.archive.tables.runs import SLICE_VALUES, Run
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.spread import CONFIDENCES, KNOTS
+from vicinal.core.bounds.spread import CONFIDENCES, KNOTS
 from vicinal.results.block import SENSOR_COLUMNS
 from vicinal.results.index import Index
 

@@ -106,7 +106,7 @@ def command(
     from vicinal.admin import hubs
     from vicinal.admin.apply import apply
     from vicinal.admin.request import Request
-    from vicinal.core.kinds import Kinds
+    from vicinal.core.quantities.kinds import Kinds
     from vicinal.site.boundaries import read_districts
     from vicinal.site.plan import Contents
     from vicinal.site.site import Site

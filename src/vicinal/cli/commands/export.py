@@ -61,9 +61,9 @@ def command(
     from vicinal.client.export import Choice, Export, write_csv
     from vicinal.client.gaps import ranges_between_gaps
     from vicinal.client.labels import Labeller
-    from vicinal.core.spread import check_confidence
+    from vicinal.core.bounds.spread import check_confidence
+    from vicinal.core.dates.zones import zone_of
     from vicinal.core.timing import time_text
-    from vicinal.core.zones import zone_of
     from vicinal.results.block import View
     from vicinal.results.parquet import write_results
     from vicinal.results.selection import HISTORY_STATS, Selection

@@ -78,8 +78,8 @@ def command(
     """Turn a publisher's files of readings into a recording."""
     import shlex
 
-    from vicinal.core.kinds import DEFAULT_KINDS, Kind
-    from vicinal.core.zones import zone_of
+    from vicinal.core.dates.zones import zone_of
+    from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
     from vicinal.recording.dialect import Dialect
     from vicinal.recording.file_times import TimeOptions
     from vicinal.recording.importer import import_files, read_positions
@@ -135,8 +135,8 @@ def command(
 
 
 def _units(options: list[str], codes: Collection[int]) -> dict[int, str]:
-    from vicinal.core.kinds import DEFAULT_KINDS
-    from vicinal.core.units import conversion_of
+    from vicinal.core.quantities.kinds import DEFAULT_KINDS
+    from vicinal.core.quantities.units import conversion_of
     from vicinal.recording.sensors import parse_kind
 
     units: dict[int, str] = {}

@@ -9,7 +9,7 @@ import typer
 from vicinal.cli import listing
 
 if TYPE_CHECKING:
-    from vicinal.core.city import City
+    from vicinal.core.sensors.city import City
     from vicinal.core.timing import Timing
 
 
@@ -106,8 +106,8 @@ def command(
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
 
-    from vicinal.core.groups import pole_gateways
-    from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
+    from vicinal.core.quantities.kinds import DEFAULT_KINDS, read_kinds
+    from vicinal.core.sensors.groups import pole_gateways
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.provisioning.create import create_site
@@ -180,7 +180,7 @@ def command(
 
 def _timing(city: "City", window_s: int | None, period_s: int | None, hubs: bool) -> "tuple[Timing, str]":
     """The site's, and any line to print of it."""
-    from vicinal.core.fleet import timing_for
+    from vicinal.core.sensors.fleet import timing_for
     from vicinal.core.timing import Timing
 
     given, suited = Timing(window_s or Timing().window_s, period_s or Timing().period_s), timing_for(city)

@@ -26,7 +26,7 @@ def add(
 ) -> None:
     """Mute a sensor, or all of a gateway's. Their readings are still published."""
     from vicinal.admin import mutes
-    from vicinal.core.configuration import Mute
+    from vicinal.core.settings.configuration import Mute
     from vicinal.schema.text import time_s
 
     if (hours is None) == (until is None):

@@ -8,12 +8,12 @@ import typer
 
 from vicinal.cli.holder import HubOption, SiteArgument
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import hub_of, hub_sender, title_of
+from vicinal.core.sensors.groups import hub_of, hub_sender, title_of
 
 if TYPE_CHECKING:
     from vicinal.admin.client import AdminClient
     from vicinal.admin.release import Shift
-    from vicinal.core.report import Withheld
+    from vicinal.core.reports.report import Withheld
 
 _SHIFT = "Add this to the times, or with `measured` take off the clock's error. 0 says that they are right."
 GATEWAYS_AT_ONCE = 256

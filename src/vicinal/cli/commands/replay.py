@@ -35,9 +35,9 @@ def command(
 ) -> None:
     """Run a recording through the gateway and central logic, and write every version of every result."""
 
-    from vicinal.core.places import NO_PLACES
-    from vicinal.core.rules import check_derived, check_districts, check_places, check_timing
-    from vicinal.core.spread import check_confidence
+    from vicinal.core.bounds.spread import check_confidence
+    from vicinal.core.sensors.places import NO_PLACES
+    from vicinal.core.settings.rules import check_derived, check_districts, check_places, check_timing
     from vicinal.core.timing import Timing
     from vicinal.recording.folder import Recording
     from vicinal.recording.source import kinds_of, window_range

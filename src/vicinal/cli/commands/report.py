@@ -33,8 +33,8 @@ def command(
 ) -> None:
     """Write a period's means, exceedances, noise levels, alerts and outages, as CSV files and one page."""
     from vicinal.client import Client
-    from vicinal.core.spread import check_confidence
-    from vicinal.core.zones import zone_of
+    from vicinal.core.bounds.spread import check_confidence
+    from vicinal.core.dates.zones import zone_of
     from vicinal.report.calendar import Calendar, DayParts
     from vicinal.report.limits import FILE
     from vicinal.report.page import period_text

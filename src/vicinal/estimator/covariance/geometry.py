@@ -14,7 +14,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.halving import halve
+from vicinal.core.geometry.halving import halve
 
 UNCLUSTERED_MAX = 128
 """In a network this small, each sensor is a cluster of its own."""

@@ -3,7 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 
 ROOT = 0.4
 KNEE = 2.0

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Reason
+from vicinal.core.bounds.estimates import Reason
 from vicinal.estimator.answers import RowEstimates
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import RESOLUTION

@@ -15,7 +15,7 @@ from functools import partial
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.events import has_fronts
+from vicinal.core.bounds.events import has_fronts
 from vicinal.estimator.columnwise import nanmedian
 from vicinal.estimator.covariance.geometry import Geometry, joined
 from vicinal.estimator.history import History, Past

@@ -7,7 +7,7 @@ either, to the sensor or to its district.
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Reason
+from vicinal.core.bounds.estimates import Reason
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.intervals.abstain import FRESH

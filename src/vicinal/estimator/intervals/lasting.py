@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Observations
-from vicinal.core.events import strength
-from vicinal.core.spread import KNOT_Z
+from vicinal.core.bounds.estimates import Observations
+from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.spread import KNOT_Z
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import steps, strangers

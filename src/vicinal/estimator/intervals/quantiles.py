@@ -4,7 +4,7 @@ import numpy as np
 from scipy.special import stdtr
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.spread import CONFIDENCES
+from vicinal.core.bounds.spread import CONFIDENCES
 
 KERNEL, PAIRS = 0, 1
 SENSOR, DISTRICT = 0, 1

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.spread import KNOT_Z
+from vicinal.core.bounds.spread import KNOT_Z
 from vicinal.estimator.columnwise import nanmedian
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import History

@@ -8,7 +8,7 @@ any confidence must reach as far as a sound sensor may read.
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.spread import KNOTS
+from vicinal.core.bounds.spread import KNOTS
 from vicinal.estimator.columnwise import median
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.intervals.quantiles import TAILS

@@ -10,7 +10,7 @@ witnesses has. What they strayed in as long a time before the outage is left out
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.spread import CONFIDENCES, KNOTS, normal_half_width
+from vicinal.core.bounds.spread import CONFIDENCES, KNOTS, normal_half_width
 from vicinal.estimator.columnwise import sums_over
 from vicinal.estimator.covariance.geometry import Geometry, distinct
 from vicinal.estimator.history import History, Past

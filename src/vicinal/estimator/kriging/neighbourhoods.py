@@ -7,8 +7,8 @@ from scipy.spatial import KDTree
 
 from vicinal import native
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.halving import halve
-from vicinal.core.nearest import nearest_chosen
+from vicinal.core.geometry.halving import halve
+from vicinal.core.geometry.nearest import nearest_chosen
 from vicinal.estimator.covariance.geometry import Geometry, distinct, shallow_tree
 
 NEAR_EACH = 5

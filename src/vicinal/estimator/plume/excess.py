@@ -6,7 +6,7 @@ The stated strength then limits nothing. The source may be anywhere in that hole
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.events import strength
+from vicinal.core.bounds.events import strength
 from vicinal.estimator.covariance.geometry import Geometry, joined
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals.habits import Habits

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume.margin import RIM, PlumeRisk
 

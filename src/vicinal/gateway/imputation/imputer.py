@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB, fill_energies

@@ -8,8 +8,8 @@ see the neighbouring gateways too. A sentinel is always suspect: once averaged, 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import KindSpec
-from vicinal.core.sentinels import sentinels
+from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.quantities.sentinels import sentinels
 
 _WILD = {"temperature": 8.0, "pm25": 150.0, "noise": 45.0}
 SIBLINGS_MIN = 2

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.quantities.kinds import KindSpec
 from vicinal.gateway.imputation.imputer import SCALE_MIN_PER_PRIOR, prior_step
 from vicinal.gateway.imputation.model import FEW_CHANGES, PRIOR_FADE
 

@@ -7,11 +7,11 @@ from datetime import UTC, datetime
 from enum import Enum, auto
 from typing import Any, NamedTuple
 
-from vicinal.core.report import TO_DECLARE
-from vicinal.core.signs import is_sign
-from vicinal.core.stated_zone import names_other_zone, speaks_of_zones, zone_in
+from vicinal.core.dates.zones import zone_of
+from vicinal.core.hints.signs import is_sign
+from vicinal.core.hints.stated_zone import names_other_zone, speaks_of_zones, zone_in
+from vicinal.core.reports.report import TO_DECLARE
 from vicinal.core.timing import DAY_S, TIME_S_MAX
-from vicinal.core.zones import zone_of
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.documents import (
     MODERN_S,

@@ -6,8 +6,8 @@ from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
+from vicinal.core.dates.iso_time import parse_iso
 from vicinal.core.errors import InputError
-from vicinal.core.iso_time import parse_iso
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.readings import number_in
 

@@ -5,9 +5,9 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
-from vicinal.core import headings
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds, KindSpec
+from vicinal.core.hints import headings
+from vicinal.core.quantities.kinds import Kinds, KindSpec
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating
 from vicinal.gateway.inputs.documents import (

@@ -3,7 +3,7 @@
 import re
 from typing import NamedTuple
 
-from vicinal.core.headings import KIND_NAMES, is_unshipped, stands_for
+from vicinal.core.hints.headings import KIND_NAMES, is_unshipped, stands_for
 
 NAMES_MAX = 256
 """How many names are remembered for each device."""

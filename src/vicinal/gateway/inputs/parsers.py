@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.gateway.inputs.frames import FrameMemory
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Parsed, Sensors

@@ -12,11 +12,11 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from vicinal.core import headings, signs
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
-from vicinal.core.report import TO_DECLARE
-from vicinal.core.units import SAME, Conversion, conversion_of, fits
+from vicinal.core.hints import headings, signs
+from vicinal.core.quantities.kinds import KIND_NAME, Kinds, KindSpec
+from vicinal.core.quantities.units import SAME, Conversion, conversion_of, fits
+from vicinal.core.reports.report import TO_DECLARE
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.documents import (
     KEY_CHARACTERS_MAX,

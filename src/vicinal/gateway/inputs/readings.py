@@ -12,11 +12,11 @@ from typing import Any, NamedTuple, Self, TypeGuard
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Term, place_of
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Term, place_of
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
-from vicinal.core.traits import ReadingType, Traits
 from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.site.gateway_file import GatewayFile

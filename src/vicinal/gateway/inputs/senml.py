@@ -5,11 +5,11 @@ from itertools import islice
 from typing import Any, NamedTuple
 
 from vicinal.core.errors import InputError
-from vicinal.core.headings import is_any_unit, unit_subject
-from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.signs import is_sign, may_be_sign
+from vicinal.core.hints.headings import is_any_unit, unit_subject
+from vicinal.core.hints.signs import is_sign, may_be_sign
+from vicinal.core.quantities.kinds import Kinds, KindSpec
+from vicinal.core.quantities.units import SAME, Conversion, conversion_of, fits
 from vicinal.core.timing import TIME_S_MAX
-from vicinal.core.units import SAME, Conversion, conversion_of, fits
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.dating import NETWORK_SLACK_S, Dater, Dating, is_of_its_past
 from vicinal.gateway.inputs.documents import (

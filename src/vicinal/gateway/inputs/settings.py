@@ -7,10 +7,10 @@ from urllib.parse import unquote, urlsplit
 
 import msgspec
 
+from vicinal.core.dates.zones import zone_of
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
-from vicinal.core.units import SAME, Conversion, conversion_of
-from vicinal.core.zones import zone_of
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds, KindSpec
+from vicinal.core.quantities.units import SAME, Conversion, conversion_of
 from vicinal.gateway.inputs.makes import spell_out
 from vicinal.site import paths
 from vicinal.site.input_secrets import (

@@ -11,7 +11,7 @@ from functools import cached_property, lru_cache
 from itertools import takewhile
 from typing import Any, NamedTuple
 
-from vicinal.core import headings, signs
+from vicinal.core.hints import headings, signs
 from vicinal.gateway.inputs import unread
 from vicinal.gateway.inputs.documents import (
     KEY_CHARACTERS_MAX,

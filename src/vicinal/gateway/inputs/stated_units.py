@@ -7,10 +7,10 @@ from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
-from vicinal.core import headings, signs
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, KindSpec
-from vicinal.core.units import SAME, conversion_of, fits, is_unit
+from vicinal.core.hints import headings, signs
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec
+from vicinal.core.quantities.units import SAME, conversion_of, fits, is_unit
 from vicinal.gateway.inputs.documents import KEY_CHARACTERS_MAX, Keys, Leaves, names_in, path_of
 from vicinal.gateway.inputs.readings import number_in
 from vicinal.gateway.inputs.unread import is_timely

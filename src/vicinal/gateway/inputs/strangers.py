@@ -9,7 +9,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from vicinal.core.schedule import LIST_LEAD_WINDOWS
+from vicinal.core.sensors.schedule import LIST_LEAD_WINDOWS
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message

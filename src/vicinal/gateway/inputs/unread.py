@@ -7,7 +7,7 @@ from datetime import UTC, tzinfo
 from functools import lru_cache
 from typing import Any
 
-from vicinal.core.headings import IDENTIFIER, VALUE_WORDS, is_unshipped, words_of
+from vicinal.core.hints.headings import IDENTIFIER, VALUE_WORDS, is_unshipped, words_of
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.gateway.inputs.documents import (
     DOT_NET_TIME,

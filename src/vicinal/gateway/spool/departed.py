@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.gateway.spool.disk import numbered
 from vicinal.gateway.spool.records import ReportRecord, unpack
 

@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.gateway.clock import TimeBase
 
 T = TypeVar("T")

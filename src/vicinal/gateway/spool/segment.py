@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome, decode_report
+from vicinal.core.reports.report import Outcome, decode_report
 from vicinal.gateway.spool.records import (
     UNNAMED_MAGIC,
     MisdatedRecord,

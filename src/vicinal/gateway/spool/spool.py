@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from vicinal.core.report import REPORT_BYTES_MAX, Outcome, decode_report
+from vicinal.core.reports.report import REPORT_BYTES_MAX, Outcome, decode_report
 from vicinal.gateway.clock import TimeBase
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool import forgotten

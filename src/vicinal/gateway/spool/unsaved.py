@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.gateway.spool.forgotten import Forgotten
 from vicinal.gateway.spool.message_log import Prefix
 from vicinal.gateway.spool.records import ReportRecord

@@ -8,7 +8,7 @@ import itertools
 from collections import Counter
 from collections.abc import Collection
 
-from vicinal.core.report import BATCH_REPORTS_MAX
+from vicinal.core.reports.report import BATCH_REPORTS_MAX
 
 Key = tuple[int, int]
 

@@ -12,9 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from vicinal.aio import Signal
-from vicinal.core import coap
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, Receipt
+from vicinal.core.reports import coap
+from vicinal.core.reports.report import Batch, Receipt
 from vicinal.gateway.uplink.oscore_client import Answer
 from vicinal.gateway.uplink.receipts import REVOKED, read_receipt, trouble
 from vicinal.gateway.uplink.secrets import keep_secrets, read_secrets

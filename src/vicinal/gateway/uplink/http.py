@@ -19,7 +19,7 @@ import httptools
 import msgspec
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import CONTENT_TYPE, Batch, Receipt, decode_report
+from vicinal.core.reports.report import CONTENT_TYPE, Batch, Receipt, decode_report
 from vicinal.gateway.uplink.datagrams import Datagrams
 from vicinal.gateway.uplink.dial_pace import DialPace
 from vicinal.gateway.uplink.receipts import REVOKED, read_receipt, trouble

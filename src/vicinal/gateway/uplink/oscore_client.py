@@ -3,7 +3,7 @@
 import os
 from typing import NamedTuple
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.site.auth.oscore import CHALLENGE_HEAD, R2_BYTES, SHARE_BYTES, Context, cbor_bytes
 
 REQUESTS_MAX = 1 << 20

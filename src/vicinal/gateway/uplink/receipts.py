@@ -3,7 +3,7 @@
 import msgspec
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import Batch, Receipt
+from vicinal.core.reports.report import Batch, Receipt
 from vicinal.site.gateway_file import Link
 from vicinal.site.settings import authority
 

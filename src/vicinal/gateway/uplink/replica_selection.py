@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from vicinal.core.hedging import HEDGE_S_MAX, HEDGE_S_MIN, datagram_hedge_s
+from vicinal.core.reports.hedging import HEDGE_S_MAX, HEDGE_S_MIN, datagram_hedge_s
 from vicinal.core.timing import Timing
 
 HEDGE_S_QUICK_LINK_MAX = 0.4

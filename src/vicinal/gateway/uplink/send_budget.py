@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from enum import Enum
 
-from vicinal.core.hedging import HEDGE_S_MIN
+from vicinal.core.reports.hedging import HEDGE_S_MIN
 
 TOKENS_MAX, DEBT_MAX = 5.0, 1.0
 TRICKLE_PER_PATIENCE, TRICKLE_TOKENS_MAX = 0.6, 1.2

@@ -10,10 +10,10 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from vicinal.aio import Background, Signal, first_good
-from vicinal.core import coap
 from vicinal.core.errors import Unavailable
-from vicinal.core.hedging import HEDGE_S_MAX
-from vicinal.core.report import (
+from vicinal.core.reports import coap
+from vicinal.core.reports.hedging import HEDGE_S_MAX
+from vicinal.core.reports.report import (
     BATCH_REPORTS_MAX,
     FORMAT,
     HOLD_WINDOWS,
@@ -24,7 +24,7 @@ from vicinal.core.report import (
     Receipt,
     without_parts,
 )
-from vicinal.core.roster import MEANS_FORMAT
+from vicinal.core.sensors.roster import MEANS_FORMAT
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from enum import Enum, auto
 from itertools import accumulate
 
-from vicinal.core.hedging import HEDGE_S_MIN
+from vicinal.core.reports.hedging import HEDGE_S_MIN
 from vicinal.gateway.uplink.http import Link
 from vicinal.gateway.uplink.replica_selection import STANDBY_S, Router
 from vicinal.gateway.uplink.send_budget import Need, SendBudget

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from vicinal.core.errors import Damaged
-from vicinal.core.report import Receipt, digest_of_serials
+from vicinal.core.reports.report import Receipt, digest_of_serials
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.gateway_file import GatewayFile
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.site.gateway_file import Link
 

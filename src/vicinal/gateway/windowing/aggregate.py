@@ -6,10 +6,9 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import has_leq, limits_of
-from vicinal.core.city import project_m
-from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import (
+from vicinal.core.quantities.channels import has_leq, limits_of
+from vicinal.core.quantities.kinds import Kinds, KindSpec
+from vicinal.core.reports.report import (
     FORMAT,
     PLAIN_FORMAT,
     REPORT_BYTES_MAX,
@@ -20,7 +19,8 @@ from vicinal.core.report import (
     lower_triangle,
     part_type,
 )
-from vicinal.core.roster import MEANS_FORMAT, Roster
+from vicinal.core.sensors.city import project_m
+from vicinal.core.sensors.roster import MEANS_FORMAT, Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB
 from vicinal.gateway.imputation.history import History

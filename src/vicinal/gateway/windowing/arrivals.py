@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.sensors.traits import mean_periods_s, periods_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s, periods_s
 from vicinal.gateway.clock import PROMPT_S
 
 WAIT_S_MAX = 0.15

@@ -7,9 +7,9 @@ from collections.abc import Callable
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
-from vicinal.core.kinds import Kinds
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.channels import limits_of
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally

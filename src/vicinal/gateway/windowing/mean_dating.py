@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.schedule import Term
+from vicinal.core.sensors.schedule import Term
+from vicinal.core.sensors.traits import STAMP_SLACK, Traits, period_ends_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import STAMP_SLACK, Traits, period_ends_s
 from vicinal.gateway.windowing.arrivals import SLACK_S
 
 

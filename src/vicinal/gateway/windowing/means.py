@@ -10,10 +10,10 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.report import TOLERANCE_S
-from vicinal.core.roster import Roster
+from vicinal.core.reports.report import TOLERANCE_S
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.traits import STAMP_SLACK, covering_slots, mean_periods_s, period_ends_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import STAMP_SLACK, covering_slots, mean_periods_s, period_ends_s
 from vicinal.gateway.datagram import Datagram
 
 

@@ -7,9 +7,9 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Bools
-from vicinal.core.report import decode_report
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Term
+from vicinal.core.reports.report import decode_report
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Term
 from vicinal.gateway.clock import TOLERANCE_S, Clock
 from vicinal.gateway.folder import Folder
 from vicinal.gateway.notices import Tally

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.stamper import Stamper
 

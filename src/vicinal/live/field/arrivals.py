@@ -9,10 +9,10 @@ import pyarrow as pa
 
 from vicinal.client.client import Client
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import mean_periods_s
 from vicinal.core.timing import Timing
-from vicinal.core.traits import mean_periods_s
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame

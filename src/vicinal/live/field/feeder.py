@@ -12,12 +12,12 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.groups import is_group
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds
-from vicinal.core.roster import Roster
-from vicinal.core.traits import ReadingType, Traits, mean_periods_s
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.groups import is_group
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.traits import ReadingType, Traits, mean_periods_s
 from vicinal.gateway import control, datagram
 from vicinal.live.field.hub_feed import HubFeed
 from vicinal.live.schedule import Agenda

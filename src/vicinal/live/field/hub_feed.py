@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.grouping import on_hubs
-from vicinal.core.kinds import Kinds
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.grouping import on_hubs
 from vicinal.gateway.inputs.settings import PostSettings, read_inputs
 from vicinal.live.field.posts import Poster
 from vicinal.site import paths

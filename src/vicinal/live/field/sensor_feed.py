@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.roster import Roster
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.roster import Roster
 from vicinal.live.field.feeder import Feeder
 from vicinal.live.scenario import Scene, Story
 from vicinal.site.gateway_file import GatewayFile

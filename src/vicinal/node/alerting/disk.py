@@ -11,7 +11,7 @@ import msgspec
 from vicinal.alerts.state import LOADED, Edition, Part, Retracted, State, decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
-from vicinal.core.layout import Layout
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 from vicinal.results.codec import decode_summary

@@ -21,7 +21,7 @@ from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.alerts.state import Event, Link, decode
 from vicinal.alerts.stoppages import OwnDark
 from vicinal.core.errors import InputError, Unavailable, VicinalError
-from vicinal.core.rules import DARK
+from vicinal.core.settings.rules import DARK
 from vicinal.node.alerting.departed import Departed
 from vicinal.node.alerting.stoppages import StoppageWatch
 from vicinal.node.messages.alerts import (

@@ -12,8 +12,8 @@ from vicinal.archive.homes import latest_home, old_home
 from vicinal.archive.jobs import CellJobs
 from vicinal.archive.probe import Seen, probe
 from vicinal.archive.store import PATIENT, RetryPolicy, open_store
-from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.process import start_logging
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.node.archiving.stores import Stores
 from vicinal.rpc.child import run_child
 from vicinal.rpc.jobs import serve_jobs

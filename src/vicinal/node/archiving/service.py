@@ -15,9 +15,9 @@ from vicinal.archive.archive import retractions_of
 from vicinal.archive.archiver import LAST_STATE_LEVEL, Archiver, Horizons
 from vicinal.archive.take_up import TakeUp
 from vicinal.core import levels
-from vicinal.core.archive_settings import Address
 from vicinal.core.errors import InputError, Unavailable, VicinalError
-from vicinal.core.rules import SPAN_S_MAX
+from vicinal.core.settings.archive_settings import Address
+from vicinal.core.settings.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
 from vicinal.node.archiving.stores import LEVEL, Stores, StoreWatch
 from vicinal.node.cluster.context import NodeContext

@@ -4,8 +4,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, NamedTuple
 
 from vicinal.archive.probe import Seen, latest_of
-from vicinal.core.archive_settings import Address, ArchiveSettings
 from vicinal.core.errors import VicinalError
+from vicinal.core.settings.archive_settings import Address, ArchiveSettings
 from vicinal.node.retention import Retention
 from vicinal.site.keeping import Decision
 from vicinal.site.site import Site

@@ -9,9 +9,9 @@ from collections.abc import Mapping
 from contextlib import suppress
 
 from vicinal.aio import until_tick_s
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
 from vicinal.core.quorums import read_quorum
+from vicinal.core.settings.configuration import SharedSettings
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.cluster.disk import on_disk
 from vicinal.node.cluster.start_read import StartRead

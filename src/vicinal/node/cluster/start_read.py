@@ -42,8 +42,8 @@ from typing import NamedTuple
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.core.configuration import SharedSettings
 from vicinal.core.quorums import Quorum
+from vicinal.core.settings.configuration import SharedSettings
 from vicinal.replication.reconfiguration.messages import AcceptorState, Disk, Standing
 from vicinal.replication.reconfiguration.protocol import CURRENT_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S

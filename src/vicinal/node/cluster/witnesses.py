@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from functools import lru_cache
 
-from vicinal.core.groups import title_of
-from vicinal.core.report import Batch, ChainProof
+from vicinal.core.reports.report import Batch, ChainProof
+from vicinal.core.sensors.groups import title_of
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.site.auth.signatures import proves
 from vicinal.site.auth.tokens import Access

@@ -1,7 +1,7 @@
 """Which windows a node takes reports of."""
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import TOLERANCE_S
+from vicinal.core.reports.report import TOLERANCE_S
 from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.routing_table import RuledOut

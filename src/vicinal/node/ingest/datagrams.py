@@ -16,8 +16,8 @@ from functools import partial
 from time import monotonic
 
 from vicinal.aio import Signal
-from vicinal.core import coap
-from vicinal.core.hedging import HEDGE_S_MAX, datagram_hedge_s
+from vicinal.core.reports import coap
+from vicinal.core.reports.hedging import HEDGE_S_MAX, datagram_hedge_s
 from vicinal.node.ingest import udp
 from vicinal.node.ingest.frontend import REQUESTS_AT_ONCE, STALE_S
 from vicinal.node.ingest.oscore_server import Keyring, OscoreServer, Request

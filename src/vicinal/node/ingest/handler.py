@@ -16,8 +16,7 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.groups import hub_of, title_of
-from vicinal.core.report import (
+from vicinal.core.reports.report import (
     BATCH_REPORTS_MAX,
     HUB_BATCH_REPORTS_MAX,
     Batch,
@@ -26,7 +25,8 @@ from vicinal.core.report import (
     decode_report,
     format_at,
 )
-from vicinal.core.reportcheck import find_faults
+from vicinal.core.reports.reportcheck import find_faults
+from vicinal.core.sensors.groups import hub_of, title_of
 from vicinal.node.cluster.member import Member
 from vicinal.node.ingest.admission import Admission
 from vicinal.node.ingest.forwarder import Forwarder

@@ -12,7 +12,7 @@ from typing import Protocol
 
 import httptools
 
-from vicinal.core.report import BATCH_BYTES_MAX, content_type
+from vicinal.core.reports.report import BATCH_BYTES_MAX, content_type
 from vicinal.node.ingest.server import IN_USE_S, Stream
 from vicinal.site.auth.bearer import bearer_proof
 

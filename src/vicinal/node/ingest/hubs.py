@@ -10,8 +10,8 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import VicinalError
-from vicinal.core.groups import hub_of, hub_sender, is_group
-from vicinal.core.hub_list import CHUNK_BYTES, AskChunk, AskIndex, Delivery, HubRequest
+from vicinal.core.sensors.groups import hub_of, hub_sender, is_group
+from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, Delivery, HubRequest
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Reply
 from vicinal.schema.upstream import GatewayStatus, HubStatus

@@ -11,8 +11,8 @@ import numpy as np
 from cachetools import LRUCache
 
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.core.report import Report
-from vicinal.core.roster import Roster
+from vicinal.core.reports.report import Report
+from vicinal.core.sensors.roster import Roster
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.results import codec
 from vicinal.site.plan import Configuration

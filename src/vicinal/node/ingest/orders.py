@@ -4,7 +4,7 @@ from collections.abc import Set
 from dataclasses import dataclass
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import Batch
+from vicinal.core.reports.report import Batch
 from vicinal.node.messages.cluster import Release, Released
 
 ORDER_S = 60.0

@@ -13,7 +13,7 @@ from typing import Generic, Protocol, TypeVar
 
 import msgspec
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 from vicinal.site.auth.bearer import SENDER_ID_BYTES
 from vicinal.site.auth.oscore import (
     CHALLENGE_HEAD,

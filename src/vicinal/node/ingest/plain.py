@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from vicinal.core.kinds import Kinds
-from vicinal.core.report import TOLERANCE_S, Batch, ChainProof, Outcome, Report
-from vicinal.core.reportcheck import find_faults
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.reports.report import TOLERANCE_S, Batch, ChainProof, Outcome, Report
+from vicinal.core.reports.reportcheck import find_faults
 from vicinal.core.timing import Timing
 from vicinal.node.ingest.routing_table import Route
 from vicinal.node.ingest.submission import BEHIND_S_MAX, Arrival, Submission

@@ -8,7 +8,7 @@ from itertools import compress
 from operator import not_
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import FORMAT, Batch, Outcome, format_at
+from vicinal.core.reports.report import FORMAT, Batch, Outcome, format_at
 from vicinal.node.cluster.member import Member
 from vicinal.node.cluster.witnesses import named_by
 from vicinal.node.ingest.admission import Admission

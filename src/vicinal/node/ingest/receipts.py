@@ -8,8 +8,8 @@ from itertools import chain
 import msgspec
 
 from vicinal.aio import monotonic_s
-from vicinal.core.report import PATIENCE_S_A_GATEWAY, Batch, ChainProof, Outcome, Receipt, format_at
-from vicinal.core.roster import MEANS_FORMAT
+from vicinal.core.reports.report import PATIENCE_S_A_GATEWAY, Batch, ChainProof, Outcome, Receipt, format_at
+from vicinal.core.sensors.roster import MEANS_FORMAT
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.plain import Convoy

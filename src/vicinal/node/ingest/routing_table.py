@@ -15,11 +15,11 @@ from msgspec.structs import replace
 
 from vicinal.aio import Background, Signal, monotonic_s
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
-from vicinal.core.groups import hub_of, is_group
-from vicinal.core.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Report
-from vicinal.core.reportcheck import RosterFacts, check_origin
-from vicinal.core.roster import Roster
-from vicinal.core.schedule import Schedule
+from vicinal.core.reports.report import FORMAT, MENDING_FORMAT, Assignment, Batch, Report
+from vicinal.core.reports.reportcheck import RosterFacts, check_origin
+from vicinal.core.sensors.groups import hub_of, is_group
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.schedule import Schedule
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import by_gateway

@@ -2,7 +2,7 @@
 
 import math
 
-from vicinal.core.report import TOLERANCE_S, Batch
+from vicinal.core.reports.report import TOLERANCE_S, Batch
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import Submission, skew_text
 from vicinal.schema.upstream import GatewayStatus

@@ -4,7 +4,7 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import TOLERANCE_S, Batch, Outcome
+from vicinal.core.reports.report import TOLERANCE_S, Batch, Outcome
 from vicinal.node.ingest.http import Reply
 from vicinal.node.ingest.routing_table import RuledOut
 

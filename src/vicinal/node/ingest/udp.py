@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any, cast
 
-from vicinal.core import coap
+from vicinal.core.reports import coap
 
 BUFFERS_BYTES, SOCKETS_MAX = 32 << 20, 48
 """The kernel caps one socket's buffer, often at 180 reports, and spreads senders over several sockets."""

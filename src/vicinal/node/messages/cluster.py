@@ -4,9 +4,9 @@ import math
 
 import msgspec
 
-from vicinal.core.archive_settings import ArchiveSettings
-from vicinal.core.configuration import Name, SharedSettings
-from vicinal.core.report import Withheld
+from vicinal.core.reports.report import Withheld
+from vicinal.core.settings.archive_settings import ArchiveSettings
+from vicinal.core.settings.configuration import Name, SharedSettings
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Disk, Reply, Request
 from vicinal.replication.timeline import Timeline

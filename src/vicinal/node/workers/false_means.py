@@ -8,9 +8,9 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from vicinal.core.groups import title_of
-from vicinal.core.report_list import ReportList
-from vicinal.core.traits import mean_periods_s
+from vicinal.core.reports.report_list import ReportList
+from vicinal.core.sensors.groups import title_of
+from vicinal.core.sensors.traits import mean_periods_s
 from vicinal.site.site import Site
 
 

@@ -11,9 +11,9 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core import levels
-from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.process import start_logging
+from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers

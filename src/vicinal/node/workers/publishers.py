@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from vicinal.core.configuration import CellConfiguration, Name
+from vicinal.core.settings.configuration import CellConfiguration, Name
 from vicinal.publisher.publisher import Publisher
 from vicinal.site.site import Site
 

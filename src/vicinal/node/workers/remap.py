@@ -6,20 +6,20 @@ import time
 
 import numpy as np
 
-from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable
-from vicinal.core.layout import Layout
-from vicinal.core.report import (
+from vicinal.core.reports.report import (
     DROPPED_S,
     PARTS_LEVEL,
     Report,
     decode_report,
 )
-from vicinal.core.report_list import ReportList
-from vicinal.core.reportcheck import out_of_range
-from vicinal.core.roster import Roster
+from vicinal.core.reports.report_list import ReportList
+from vicinal.core.reports.reportcheck import out_of_range
+from vicinal.core.reports.translation import translated
+from vicinal.core.sensors.roster import Roster
+from vicinal.core.settings.configuration import CellConfiguration
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import time_text
-from vicinal.core.translation import translated
 from vicinal.node.workers.false_means import false_means
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site

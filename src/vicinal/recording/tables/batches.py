@@ -15,8 +15,8 @@ import pyarrow.csv as pv
 import pyarrow.parquet as pq
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.dates.packed_dates import looks_packed
 from vicinal.core.errors import InputError
-from vicinal.core.packed_dates import looks_packed
 from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.table import (
     OPEN_QUOTE,

@@ -5,9 +5,9 @@ import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 
+from vicinal.core.dates.iso_time import parse_iso
+from vicinal.core.dates.packed_dates import looks_packed
 from vicinal.core.errors import InputError
-from vicinal.core.iso_time import parse_iso
-from vicinal.core.packed_dates import looks_packed
 
 YEAR_2255_S = 9e9
 """The latest time that a table may hold. A larger count since 1970 is in a finer unit."""

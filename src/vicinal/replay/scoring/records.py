@@ -9,8 +9,8 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import leq_channel
 from vicinal.core.errors import InputError
+from vicinal.core.quantities.channels import leq_channel
 from vicinal.recording.tables.times import parse_time_s
 from vicinal.replay.scoring.truth import ResultNumbering
 from vicinal.results.table import SCOPES, STATS, STATUSES, ResultStatus

@@ -8,12 +8,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import is_leq, limits_of
-from vicinal.core.city import City
-from vicinal.core.kinds import CHANNELS, DEFAULT_KINDS, DERIVED_FROM, Kinds
-from vicinal.core.layout import Layout
+from vicinal.core.quantities.channels import is_leq, limits_of
+from vicinal.core.quantities.kinds import CHANNELS, DEFAULT_KINDS, DERIVED_FROM, Kinds
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import covering_slots, mean_periods_s
+from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
-from vicinal.core.traits import covering_slots, mean_periods_s
 from vicinal.recording.source import Frame
 from vicinal.results.derived import derived_value
 

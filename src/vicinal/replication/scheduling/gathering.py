@@ -12,7 +12,7 @@ from typing import Any
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import HOLD_WINDOWS
+from vicinal.core.reports.report import HOLD_WINDOWS
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Intake, ReplicaConfig

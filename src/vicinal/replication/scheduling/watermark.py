@@ -11,7 +11,7 @@ import numpy as np
 
 from vicinal.aio import Signal
 from vicinal.core.arrays import Floats
-from vicinal.core.groups import is_group
+from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import Timing
 from vicinal.replication.scheduling.gateway_sets import GatewaySet, Numbering
 

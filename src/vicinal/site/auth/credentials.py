@@ -8,8 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core import groups, levels
+from vicinal.core import levels
 from vicinal.core.errors import InputError
+from vicinal.core.sensors import groups
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.grants import Grant, Role, read_grants, read_signed, write_grants

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Revocation
+from vicinal.core.reports.report import Revocation
 from vicinal.site import paths
 from vicinal.site.files import SECRET, check_format, write_atomic
 

@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Any
 
 from vicinal.core.errors import InputError
-from vicinal.core.groups import hub_of, hub_sender
-from vicinal.core.report import Revocation, digest_of_serials
+from vicinal.core.reports.report import Revocation, digest_of_serials
+from vicinal.core.sensors.groups import hub_of, hub_sender
 from vicinal.core.timing import time_text
 from vicinal.site import paths
 from vicinal.site.auth.bearer import bearer_proof, token_proof

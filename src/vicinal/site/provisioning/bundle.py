@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.groups import pole_gateways
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.site import map_file, paths
 from vicinal.site.auth.bearer import token_proof
 from vicinal.site.auth.ca import names_host

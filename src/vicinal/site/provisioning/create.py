@@ -8,14 +8,20 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.core import groups, levels
-from vicinal.core.city import City
+from vicinal.core import levels
 from vicinal.core.errors import InputError
-from vicinal.core.fleet import check_fleet
-from vicinal.core.groups import pole_gateways
-from vicinal.core.kinds import Kinds, KindSettings, Ranges
-from vicinal.core.report import ALWAYS_FITTING, DATAGRAMS_LEVEL, PATIENCE_S_A_GATEWAY, check_gateway_size
-from vicinal.core.roster import Roster
+from vicinal.core.quantities.kinds import Kinds, KindSettings, Ranges
+from vicinal.core.reports.report import (
+    ALWAYS_FITTING,
+    DATAGRAMS_LEVEL,
+    PATIENCE_S_A_GATEWAY,
+    check_gateway_size,
+)
+from vicinal.core.sensors import groups
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.fleet import check_fleet
+from vicinal.core.sensors.groups import pole_gateways
+from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
 from vicinal.site.auth.bearer import sender_id

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core.groups import pole_gateways
+from vicinal.core.sensors.groups import pole_gateways
 from vicinal.site import paths
 from vicinal.site.auth.credentials import editing, rotate
 from vicinal.site.auth.grants import Role, read_signed, write_grants

@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from vicinal.core import groups, levels
+from vicinal.core import levels
 from vicinal.core.errors import InputError
+from vicinal.core.sensors import groups
 from vicinal.site import hub_file, paths
 from vicinal.site.auth.grants import Grant, Role
 from vicinal.site.auth.tokens import new_token

@@ -24,7 +24,7 @@ import msgspec
 import uvloop
 
 from vicinal.core.process import start_logging
-from vicinal.core.report import decode_report
+from vicinal.core.reports.report import decode_report
 from vicinal.gateway import control
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.intake import Intake

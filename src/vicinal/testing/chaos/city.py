@@ -13,8 +13,8 @@ import numpy as np
 
 from vicinal.core import levels
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.live import harness
 from vicinal.live.field.feeder import Feeder

@@ -13,8 +13,8 @@ import uvloop
 from msgspec.structs import replace
 
 from vicinal.core.process import start_logging
-from vicinal.core.report import Batch, Outcome, Receipt
-from vicinal.core.roster import MEANS_FORMAT
+from vicinal.core.reports.report import Batch, Outcome, Receipt
+from vicinal.core.sensors.roster import MEANS_FORMAT
 from vicinal.gateway.config import current_file
 from vicinal.gateway.inputs.settings import Inputs
 from vicinal.gateway.service import Gateway

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome, decode_report, without_parts
+from vicinal.core.reports.report import Outcome, decode_report, without_parts
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.site import paths
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
-from vicinal.core.kinds import HUMIDITY, Kind
+from vicinal.core.quantities.kinds import HUMIDITY, Kind
+from vicinal.core.sensors.city import City
 from vicinal.live.scenario import Scene, Story
 
 FILE = "liars.txt"

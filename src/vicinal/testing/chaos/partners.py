@@ -15,10 +15,10 @@ import msgspec
 import numpy as np
 import uvloop
 
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import ReadingType, Traits, mean_periods_s
 from vicinal.core.timing import HOUR_S
-from vicinal.core.traits import ReadingType, Traits, mean_periods_s
 from vicinal.gateway.inputs.settings import HttpSettings, HttpSource, Inputs
 from vicinal.live import fleet
 from vicinal.live.scenario import Scene, Story

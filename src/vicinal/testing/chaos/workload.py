@@ -8,9 +8,9 @@ from urllib.parse import quote
 
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.kinds import HUMIDITY
-from vicinal.core.traits import mean_periods_s
+from vicinal.core.quantities.kinds import HUMIDITY
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import mean_periods_s
 from vicinal.live.scenario import Story
 from vicinal.testing.chaos import partners
 from vicinal.testing.chaos.city import late_sensors, spare_sensors

@@ -17,7 +17,7 @@ import numpy as np
 import uvloop
 
 from vicinal.core.arrays import Floats
-from vicinal.core.city import City
+from vicinal.core.sensors.city import City
 from vicinal.live.scenario import Story
 from vicinal.live.schedule import wait_until
 from vicinal.recording.tables.times import parse_time_s

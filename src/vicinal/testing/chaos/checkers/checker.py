@@ -12,9 +12,9 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome, decode_report
+from vicinal.core.reports.report import Outcome, decode_report
+from vicinal.core.sensors.city import City
 from vicinal.live import warm
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage

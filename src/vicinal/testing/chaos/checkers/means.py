@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.city import City
-from vicinal.core.kinds import HUMIDITY
+from vicinal.core.quantities.kinds import HUMIDITY
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 from vicinal.live import fleet
 from vicinal.testing.chaos.checkers.observations import Rows

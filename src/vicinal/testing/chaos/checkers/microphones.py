@@ -7,8 +7,8 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.city import City
-from vicinal.core.kinds import Kind
+from vicinal.core.quantities.kinds import Kind
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import Timing
 
 NEIGHBOURS = 12

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from vicinal.core.city import City
-from vicinal.core.kinds import DEFAULT_KINDS, DERIVED, HUMIDITY, Kind
-from vicinal.core.traits import mean_periods_s
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, DERIVED, HUMIDITY, Kind
+from vicinal.core.sensors.city import City
+from vicinal.core.sensors.traits import mean_periods_s
 
 STATS = AVG, SUM, LEQ = range(3)
 STATUSES = EXACT, PARTIAL, UNKNOWN = range(3)

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.testing.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from vicinal.core.report import Outcome
+from vicinal.core.reports.report import Outcome
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
 from vicinal.testing.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s

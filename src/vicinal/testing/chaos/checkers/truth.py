@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.heat import FORMULAS
-from vicinal.core.kinds import HUMIDITY, Kind
-from vicinal.core.report import Outcome, decode_report, has_part, part_type, received_counts
+from vicinal.core.quantities.heat import FORMULAS
+from vicinal.core.quantities.kinds import HUMIDITY, Kind
+from vicinal.core.reports.report import Outcome, decode_report, has_part, part_type, received_counts
 from vicinal.testing.chaos.checkers.observations import Things
 from vicinal.testing.chaos.history import Sent
 

@@ -15,10 +15,10 @@ from urllib.parse import quote
 import msgspec
 
 from vicinal.archive import manifest
-from vicinal.core.archive_settings import ArchiveSettings
 from vicinal.core.errors import VicinalError
+from vicinal.core.sensors.traits import mean_periods_s
+from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.timing import HOUR_S, SPAN
-from vicinal.core.traits import mean_periods_s
 from vicinal.node.messages.worker import WARM_WINDOWS
 from vicinal.site.settings import read_settings, write_settings
 from vicinal.storage.files import CellFiles

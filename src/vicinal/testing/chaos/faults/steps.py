@@ -10,7 +10,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import PARTS_LEVEL, Batch, Outcome, without_parts
+from vicinal.core.reports.report import PARTS_LEVEL, Batch, Outcome, without_parts
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.testing.chaos import health

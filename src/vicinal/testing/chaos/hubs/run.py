@@ -18,9 +18,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client import Client
-from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable, VicinalError
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.sensors.city import City
 from vicinal.core.timing import DEADLINE_S, Timing
 from vicinal.live.country import DEVICES, PATIENCE_S, LiveCountry, prepare
 from vicinal.live.field.devices import Script, Sent, read_record

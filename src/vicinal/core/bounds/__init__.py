@@ -1,0 +1,1 @@
+"""Estimates, their bounds, and the unseen event that bounds leave room for."""

@@ -1,0 +1,1 @@
+"""What sensors measure: kinds, their channels and their units."""

@@ -1,0 +1,1 @@
+"""Lists of sensors and places, and the part of them that a gateway or a hub goes by."""
