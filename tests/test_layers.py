@@ -105,3 +105,12 @@ def test_the_client_imports_no_server_code():
 )
 def test_a_name_that_a_released_manual_shows_stays_where_it_was(name):
     assert callable(pkgutil.resolve_name(f"vicinal.{name}"))
+
+
+def test_no_test_file_imports_another():
+    found = [
+        (file, name)
+        for file, name in imports_of(Path(__file__).parent)
+        if name.startswith("tests.") and ".test_" in name
+    ]
+    assert found == []

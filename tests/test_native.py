@@ -1,23 +1,18 @@
 """The C extension's build and its checks of arguments. Each function is tested beside its twin."""
 
 import os
-import shutil
 import subprocess
 import sys
-import sysconfig
 import zipfile
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from tests.native import needs_extension
 from vicinal import native
 
 ROOT = Path(__file__).parents[1]
-CAN_BUILD = shutil.which("cc") and Path(sysconfig.get_path("include"), "Python.h").exists()
-needs_extension = pytest.mark.skipif(
-    not CAN_BUILD or "VICINAL_NO_EXTENSIONS" in os.environ, reason="the C extension is not in use"
-)
 
 
 def installed(folder, **environment):

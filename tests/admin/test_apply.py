@@ -1,87 +1,22 @@
 """`apply` against the real protocol of six nodes in two cells, which cannot reach each other."""
 
-import asyncio
 import re
 import shutil
 import time
 from datetime import datetime
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
-from tests.node.members import member_of
 from tests.site.cities import grid_city
 from vicinal.admin import apply
-from vicinal.admin.client import AdminClient
 from vicinal.admin.request import Request
-from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.replication.timeline import Timeline
-from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Contents
-from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-
-
-class SplitSite(AdminClient):
-    """The operator's client. It reaches every node but those that are `away`."""
-
-    def __init__(self, root, background):
-        hosts = [f"host{number}.invalid:8400" for number in range(6)]
-        super().__init__(create_site(root / "site", grid_city(16), hosts, sensors_max=60))
-        self.first, self.second = self.site.newest.cells
-        assert not set(self.first.replicas) & set(self.second.replicas)
-        self.away, self.nodes, bundle = set(), {}, shutil.copytree(root / "site", root / "bundle")
-        self.held_up_s = 0.0
-        clock = SimpleNamespace(wall_s=time.time, now_s=lambda _: time.time() + self.held_up_s)
-        clock.witnessed_s = clock.gateway_time = lambda _: None
-        clock.timeline, self.clock = Timeline(), clock
-        for name in (*self.first.replicas, *self.second.replicas):
-            site, access = Site.open(bundle, root / name), Access(bundle, root / name)
-            mesh = SimpleNamespace(call=self._caller(name), callers={}, strangers=set())
-            self.nodes[name] = member_of(site, name, root / name, clock, access, mesh, background)
-
-    def _caller(self, name):
-        async def call(peer, _, request, timeout_s):
-            if (name in self.first.replicas) != (peer in self.first.replicas):
-                raise Unavailable("cut off")
-            return await self.nodes[peer].handle(request)
-
-        return call
-
-    async def call(self, name, request, timeout_s=0, anyone=False):
-        if name in self.away:
-            raise Unavailable("away")
-        return await self.nodes[name].handle(request)
-
-    async def meet(self):
-        for cell in (self.first, self.second):
-            for name in cell.replicas:
-                for peer in set(cell.replicas) - {name}:
-                    await self.nodes[name].chain.protocol.learn_from(peer)
-
-    async def add_sensor_to(self, cell):
-        rows = rows_of(self.site.newest.city)
-        rows["added"] = next(row for row in rows.values() if row[1] in cell.districts)
-        await apply._apply(self, Request(lambda _: Contents(city_of(rows))), print)
-
-    def holders(self):
-        return {name for name, node in self.nodes.items() if node.chain.newest_configuration() == 2}
-
-
-@pytest.fixture
-def run(tmp_path):
-    async def told(story):
-        async with Background() as background:
-            site = SplitSite(tmp_path, background)
-            await site.meet()
-            await story(site)
-
-    return lambda story: asyncio.run(told(story))
 
 
 def test_it_brings_an_edit_to_a_cell_that_is_cut_off_from_the_registrars(run):

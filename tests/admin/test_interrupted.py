@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import pytest
 
-from tests.admin.test_apply import run  # noqa: F401
 from vicinal.admin import apply, interrupted
 from vicinal.admin.exchange import Overtaken
 from vicinal.admin.request import Request
@@ -52,7 +51,7 @@ def restart_another(site):
     other._heard, other._forgot_nothing = site.nodes.keys() - site.away, False
 
 
-def test_it_waits_for_the_nodes_to_finish_the_edit_and_fetches_it(run, monkeypatch):  # noqa: F811
+def test_it_waits_for_the_nodes_to_finish_the_edit_and_fetches_it(run, monkeypatch):
     monkeypatch.setattr(protocol, "PATIENCE_S", 0.1)
 
     async def story(site):
@@ -68,7 +67,7 @@ def test_it_waits_for_the_nodes_to_finish_the_edit_and_fetches_it(run, monkeypat
     run(story)
 
 
-def test_it_fails_if_they_do_not(run, monkeypatch):  # noqa: F811
+def test_it_fails_if_they_do_not(run, monkeypatch):
     monkeypatch.setattr(interrupted, "DECISION_S", 0.0)
 
     async def story(site):
@@ -82,7 +81,7 @@ def test_it_fails_if_they_do_not(run, monkeypatch):  # noqa: F811
 @pytest.mark.parametrize("evidence", ["promises", "note"])
 @pytest.mark.parametrize("restarted", [False, True])
 def test_an_edit_that_an_absent_registrar_may_hold_is_called_off_unless_another_has_restarted(
-    run,  # noqa: F811
+    run,
     evidence,
     restarted,
 ):
@@ -107,7 +106,7 @@ def test_an_edit_that_an_absent_registrar_may_hold_is_called_off_unless_another_
     run(story)
 
 
-def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchanged(run):  # noqa: F811
+def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchanged(run):
     async def story(site):
         kill(site, holder := await interrupt_an_edit(site))
         restart_another(site)
@@ -117,7 +116,7 @@ def test_a_change_that_is_refused_meanwhile_does_not_say_that_the_plan_is_unchan
     run(story)
 
 
-def test_an_edit_whose_proposer_is_still_preparing_is_not_made_after_nothing_to_change(run):  # noqa: F811
+def test_an_edit_whose_proposer_is_still_preparing_is_not_made_after_nothing_to_change(run):
     async def story(site):
         async def held_up(poll):
             await holder.handle(poll)
@@ -149,7 +148,7 @@ def test_an_edit_whose_proposer_is_still_preparing_is_not_made_after_nothing_to_
     run(story)
 
 
-def test_a_registrar_may_be_away_if_nothing_was_interrupted(run, capsys):  # noqa: F811
+def test_a_registrar_may_be_away_if_nothing_was_interrupted(run, capsys):
     async def story(site):
         site.away.add(site.site.registrars[0])
         await apply._apply(site, Request(), print)

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from tests.admin.editing import decide, proposed, settle
-from tests.admin.test_zones import make, zones_of_cells
+from tests.admin.zoned import make, zones_of_cells
 from vicinal.admin import rebuild
 from vicinal.admin.imposing import lacks_quorum
 from vicinal.admin.nodes import chosen_nodes

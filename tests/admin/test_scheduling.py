@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.admin import editing
+from tests.admin.deciding import decide
 from tests.admin.editing import proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
@@ -16,7 +17,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.settings.configuration import Mute, TimeEntry
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Contents, checked_header, pack_configuration, write_packed
+from vicinal.site.plan import Contents, checked_header, pack_configuration
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.schedules import Changes
 from vicinal.site.site import Site
@@ -29,16 +30,6 @@ NOW, TOMORROW = NOW_S // 10, (NOW_S + DAY_S) // 10
 def site(tmp_path):
     """A node's, which has yet to read what is decided."""
     return Site.open(create_site(tmp_path / "site", grid_city(4)).path, tmp_path / "data")
-
-
-def decide(site, first_window, made_s, recut=False, mute=None, **settings):
-    newest = Site.open(site.path, data := site.path.with_name("data"))
-    change = proposed(newest, now_s=made_s, mute=mute, recut=recut, sensors_max=12 if recut else None)
-    header = replace(change.header(newest, first_window, made_s), settings=replace(newest.shared, **settings))
-    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
-    checked_header(packed, newest.newest, site.path)
-    write_packed(data / "site", packed)
-    return Site.open(site.path, data)
 
 
 @pytest.mark.parametrize("recut", [False, True])

@@ -1,22 +1,11 @@
 import pytest
 
 from tests.admin.editing import decide, proposed, settle
-from tests.site.cities import grid_city
+from tests.admin.zoned import make, zones_of_cells
 from vicinal.core.errors import InputError
-from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 
 ADDED = ("added.invalid:8400",)
-
-
-def make(path, nodes=6, **options):
-    hosts = [f"host{number}.invalid:8400" for number in range(nodes)]
-    return create_site(path, grid_city(64), hosts, sensors_max=60, **options)
-
-
-def zones_of_cells(site, plan=-1):
-    zones = site.newest.pool.zones
-    return {"".join(sorted(zones[node] for node in site.cell(c.id).replicas)) for c in site.plans[plan].cells}
 
 
 def test_a_site_gets_zones_with_one_apply_and_keeps_them(tmp_path):

@@ -3,6 +3,8 @@
 import asyncio
 from types import SimpleNamespace
 
+from msgspec.structs import replace as edit
+
 from tests.alerts.town import HEAT, START, Cell, town
 from vicinal.alerts.records import RecordReader
 from vicinal.alerts.status import StatusReader
@@ -110,3 +112,6 @@ class Reader:
 def just_after(cell):
     """A time at which the cell's last window is the newest."""
     return cell.window * cell.layout.timing.window_s + 1
+
+
+AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)

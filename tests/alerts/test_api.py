@@ -1,27 +1,18 @@
 """The routes, in the real application, over hand-written cells."""
 
 import asyncio
-import json
-from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import pytest
-from aiohttp.test_utils import TestClient as Client
-from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
 from tests.admin.editing import decide
-from tests.alerts.site import NOW_S, Reads, just_after, make_site
+from tests.alerts.asking import ask
+from tests.alerts.site import just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.alerts.stoppages import Stoppage
-from vicinal.api.http.server import application
-from vicinal.api.node import ReadNode
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
-
-
-def strict(text):
-    return json.loads(text, parse_constant=pytest.fail)
 
 
 @pytest.fixture(scope="module")
@@ -37,32 +28,6 @@ def city(tmp_path_factory):
     cell.run(10, mean=36)
     cell.run(11, **UNKNOWN)
     return site, cells, corrected
-
-
-def ask(city, story, down=False, now_s=lambda: NOW_S, trusted_from=-1, stoppages=()):
-    async def known():
-        return list(stoppages)
-
-    async def run():
-        site, cells, _ = city
-        name = site.settings.nodes[0].name
-        node = ReadNode(site, name, site.data_dir(name), SimpleNamespace(stoppages=known))
-        real, node.reads = node.reads, Reads(cells)
-        node.access.now_s = now_s
-        node.reads.trusted = dict.fromkeys(cells, trusted_from)
-        node.reads.down = down if isinstance(down, set) else set(cells if down is True else down or ())
-        async with Client(Server(application(node))) as client:
-
-            async def get(path, status=200, **params):
-                answer = await client.get(path, params=params)
-                assert answer.status == status, await answer.text()
-                return strict(await answer.text()) if "json" in answer.content_type else await answer.read()
-
-            await story(get)
-        node.reads = real
-        await node.close()
-
-    asyncio.run(run())
 
 
 @pytest.mark.parametrize(("windows_ago", "late_s"), [(40, 0), (4, 300), (20_000, 0)])

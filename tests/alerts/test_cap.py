@@ -1,10 +1,10 @@
-import re
 from xml.etree import ElementTree
 
 import numpy as np
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.alerts.receivers import parse
 from tests.alerts.site import make_site
 from tests.alerts.town import NORTH, UNKNOWN, WARY, Cell, open_alerts, town
 from vicinal.alerts.notify import cap
@@ -16,40 +16,6 @@ from vicinal.core.settings.configuration import District
 from vicinal.core.timing import Timing
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site
-
-ALERT = """identifier sender sent status msgType source scope restriction addresses code note references
-    incidents info"""
-INFO = """language category event responseType urgency severity certainty audience eventCode effective onset
-    expires senderName headline description instruction web contact parameter resource area"""
-AREA = "areaDesc polygon circle geocode altitude ceiling"
-REQUIRED = "identifier sender sent status msgType scope category event urgency severity certainty areaDesc"
-CHOICES = {
-    "status": "Actual Exercise System Test Draft",
-    "msgType": "Alert Update Cancel Ack Error",
-    "scope": "Public Restricted Private",
-    "category": "Geo Met Safety Security Rescue Fire Health Env Transport Infra CBRNE Other",
-    "responseType": "Shelter Evacuate Prepare Execute Avoid Monitor Assess AllClear None",
-    "urgency": "Immediate Expected Future Past Unknown",
-    "severity": "Extreme Severe Moderate Minor Unknown",
-    "certainty": "Observed Likely Possible Unlikely Unknown",
-}
-
-
-def parse(site, link):
-    """Checks the schema's sequences and choices, and returns each element's text."""
-    root = ElementTree.fromstring(
-        cap.Writer(site, "city@example.org", Views(site.settings.timing, "http://map", site)).message(link)
-    )
-    assert root.tag == f"{{{cap.CAP}}}alert"
-    for parent, order in ((root, ALERT), (root.find("{*}info"), INFO), (root.find(".//{*}area"), AREA)):
-        places = [order.split().index(child.tag.partition("}")[2]) for child in parent]
-        assert places == sorted(places)
-    texts = {element.tag.partition("}")[2]: element.text for element in root.iter()}
-    assert all(texts[name] for name in REQUIRED.split())
-    assert all(texts[name] in choices.split() for name, choices in CHOICES.items())
-    assert re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d-00:00", texts["sent"])
-    assert not re.search(r"[ ,<&]", texts["identifier"] + texts["sender"])
-    return texts
 
 
 def test_an_alerts_messages_refer_to_those_before_and_end_in_an_all_clear(tmp_path):

@@ -5,8 +5,8 @@ import asyncio
 import pyarrow.parquet as pq
 from typer.testing import CliRunner
 
+from tests.alerts.receivers import Hook
 from tests.alerts.site import make_site
-from tests.alerts.test_delivery import Hook
 from vicinal.cli.main import build
 
 RULES = '[[rules]]\nname = "mild"\nkind = "temperature"\nthreshold = -50\naverage_s = 10\nduration_s = 30\n'

@@ -2,27 +2,22 @@
 
 import asyncio
 import base64
-import contextlib
-import json
 import os
 import shutil
-import subprocess
 import time
 from dataclasses import replace
 from types import SimpleNamespace
 from unittest import mock
 
-import aiohttp
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
+from tests.alerts.receivers import alertmanagers, all_firing, firing, with_webhook
 from tests.alerts.senders import INTERVALS, Nodes, until
 from tests.alerts.site import NOW_S, replan
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
-from tests.storage.test_disk import use
+from tests.storage.using import use
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import dispatcher, webhook
 from vicinal.alerts.notify.alertmanager import post_of, post_to
@@ -33,59 +28,9 @@ from vicinal.alerts.notify.test_message import send_test
 from vicinal.alerts.state import decode
 from vicinal.core.timing import Timing
 from vicinal.site.alerts_file import AlertSettings
-from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.storage.datadir import claim
 from vicinal.storage.maintenance.backup import back_up
 from vicinal.storage.maintenance.restore import restore
-
-ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
-
-
-class Hook:
-    """Refuses any message for which `refuse` is true."""
-
-    def __init__(self):
-        self.headers = {}
-        self.tries, self.accepted, self.refuse = [], [], lambda message: False
-        self.answering = asyncio.Event()
-        self.answering.set()
-        app = web.Application()
-        app.router.add_post("/hook", self.handle)
-        self.server = Server(app)
-
-    async def handle(self, request):
-        message = json.loads(await request.read())
-        self.tries.append((request.headers, message))
-        await self.answering.wait()
-        if self.refuse(message):
-            return web.Response(status=500)
-        self.accepted.append(message)
-        return web.Response(headers=self.headers)
-
-    @property
-    def url(self):
-        return str(self.server.make_url("/hook"))
-
-    def events(self, rule="heat"):
-        return [message["event"] for message in self.accepted if message.get("alert", {}).get("rule") == rule]
-
-
-def with_webhook(story):
-    """Runs the story with a webhook and its nodes."""
-
-    def test(tmp_path):
-        async def run():
-            hook = Hook()
-            async with hook.server:
-                nodes = Nodes(tmp_path, WARY, webhooks=(hook.url,))
-                try:
-                    await story(hook, nodes)
-                finally:
-                    await nodes.stop()
-
-        asyncio.run(run())
-
-    return test
 
 
 @with_webhook
@@ -428,52 +373,6 @@ async def test_any_password_is_sent_and_a_test_is_marked(hook, nodes):
     [(headers, message)] = hook.tries
     assert base64.b64decode(headers["Authorization"].split()[1]).decode() == "ops:пароль@€"
     assert (message["event"], message["simulated"], message["text"][:4]) == ("test", True, "TEST")
-
-
-CONFIG = """
-route: {{receiver: hook, group_by: [alertname, severity], group_wait: 0s, group_interval: 1s}}
-receivers: [{{name: hook, webhook_configs: [{{url: "{url}", send_resolved: true}}]}}]
-"""
-
-
-@contextlib.asynccontextmanager
-async def alertmanagers(path, count):
-    """Their addresses, and the webhook that they notify."""
-    if ALERTMANAGER is None:
-        pytest.skip("Alertmanager is not installed")
-    hook, urls = Hook(), []
-    async with hook.server, contextlib.AsyncExitStack() as stack:
-        (config := path / "alertmanager.yml").write_text(CONFIG.format(url=hook.url))
-        for number, address in enumerate(loopback_addresses(count)):
-            command = [ALERTMANAGER, f"--config.file={config}", f"--storage.path={path / f'am{number}'}"]
-            command += [f"--web.listen-address={address}", "--cluster.listen-address="]
-            stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
-            urls.append(f"http://{address}")
-        await all_firing(urls)
-        yield urls, hook
-
-
-async def firing(url):
-    """The alerts, or None if Alertmanager is not up yet."""
-    with contextlib.suppress(aiohttp.ClientError):
-        async with aiohttp.request("GET", url + "/api/v2/alerts") as answer:
-            return await answer.json()
-
-
-async def all_firing(urls, *names, label="alertname"):
-    """Waits until these alone fire. Returns them by name."""
-
-    async def listed(url):
-        alerts = await firing(url)
-        return alerts and [alert for alert in alerts if alert["labels"]["alertname"] != "watchdog"]
-
-    async def there(url):
-        alerts = await listed(url)
-        return alerts is not None and sorted(alert["labels"][label] for alert in alerts) == sorted(names)
-
-    for url in urls:
-        await until(lambda url=url: there(url))
-    return {alert["labels"][label]: alert for alert in await listed(urls[0])}
 
 
 def test_alertmanager_notifies_once_through_darkness_and_failover_and_resolves_on_evidence(tmp_path):

@@ -11,7 +11,7 @@ from tests.alerts.senders import Nodes, play
 from tests.alerts.site import Reader, heir, just_after, make_site, replan
 from tests.alerts.town import Cell, Disk, events, town
 from tests.storage.contract import BASE, value_of
-from tests.storage.test_disk import use
+from tests.storage.using import use
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.core.errors import InputError
 from vicinal.node.alerting import departed, disk

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reader, just_after, make_site, replan
+from tests.alerts.site import AT_ONCE, Reader, just_after, make_site, replan
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts, town
 from vicinal.alerts import loader
 from vicinal.alerts.notify.cap import Writer
@@ -15,7 +15,6 @@ from vicinal.alerts.views import Views
 from vicinal.core.timing import Timing
 from vicinal.results.codec import encode_summary
 
-AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 PASTS = {"ended": [36, 20], "open": [36], "ended, open": [36, 20, 36], "two ended": [36, 20, 36, 20]}
 SEQUELS = {"calm": [20], "open": [36], "ended": [36, 20], "ended, open": [36, 20, 36]}
 

@@ -3,17 +3,16 @@
 import asyncio
 import time
 
-import aiohttp
 import pytest
 
+from tests.alerts.asking import get
+from tests.alerts.receivers import Hook
 from tests.alerts.senders import until
-from tests.alerts.test_delivery import Hook
 from vicinal.alerts.notify.receiver import recall
 from vicinal.alerts.notify.webhook import Receipts
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare
 from vicinal.site import paths
-from vicinal.testing.chaos.checkers.reads import NOTICE_S
 
 SETTINGS = """
 webhooks = ["{url}"]
@@ -28,17 +27,6 @@ average_s = 2
 duration_s = 4
 warn = false
 """
-
-
-async def get(url):
-    """A node may refuse reads for a few seconds after it has lost a peer."""
-    until_s = time.monotonic() + NOTICE_S
-    while True:
-        async with aiohttp.request("GET", url) as answer:
-            if answer.ok:
-                return await (answer.json() if "json" in answer.content_type else answer.text())
-            assert answer.status == 503 and time.monotonic() < until_s, await answer.text()
-        await asyncio.sleep(0.1)
 
 
 async def has_problem(url, words):

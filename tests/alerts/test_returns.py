@@ -3,22 +3,20 @@
 import asyncio
 import shutil
 from dataclasses import replace
-from pathlib import Path
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.alerts.receivers import alertmanagers, all_firing
+from tests.alerts.returning import publish
 from tests.alerts.senders import Nodes, play
 from tests.alerts.site import Reads
-from tests.alerts.test_delivery import alertmanagers, all_firing
 from tests.alerts.town import WARY, open_alerts
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify import alertmanager, webhook
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
-from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.state import decode
 from vicinal.core.timing import FOREVER
 from vicinal.site.paths import EARLIER_RECEIPTS
@@ -26,36 +24,6 @@ from vicinal.site.plan import Contents, Step, read_configurations, write_configu
 from vicinal.site.pool import Rebuild
 from vicinal.storage.maintenance import restoration
 from vicinal.storage.maintenance.copying import copy_receipts
-
-
-class Inbox(list):
-    """What the receiver has accepted. It drops repeats of a key."""
-
-    down = False
-
-    @property
-    def events(self):
-        return [each.event for each in {each.key: each for each in self}.values()]
-
-
-@pytest.fixture
-def inbox(monkeypatch):
-    found = Inbox()
-
-    async def post(receiver, session, body, key=None):
-        await asyncio.sleep(0.5)
-        return "it is down" if found.down else found.append(body)
-
-    monkeypatch.setattr(Receiver, "post", post)
-    for module in (alertmanager, webhook):
-        monkeypatch.setattr(module, "remember", Path.write_bytes)
-    return found
-
-
-async def publish(cell, windows, **values):
-    await asyncio.sleep(1)
-    cell.run(windows, **values)
-    await asyncio.sleep(10)
 
 
 @pytest.mark.parametrize("away", [0, 100])

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.alerts.test_gaps import AT_ONCE
+from tests.alerts.site import AT_ONCE
 from tests.alerts.town import Cell
-from tests.heat.test_days import NIGHTS, UNSURE, Summer
+from tests.heat.summer import NIGHTS, UNSURE, Summer
 from vicinal.alerts.judging import corrections, ledger, reviews
 from vicinal.alerts.judging.samples import Sampler
 from vicinal.alerts.judging.verdicts import Judge

@@ -12,7 +12,7 @@ import pytest
 from tests.admin.editing import decide
 from tests.alerts.town import Cell, open_alerts, town
 from tests.storage.contract import BASE, value_of
-from tests.storage.test_disk import use
+from tests.storage.using import use
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.alerts.notify.alertmanager import post_of

@@ -3,7 +3,6 @@
 import itertools
 import random
 import socket
-from datetime import datetime
 
 import numpy as np
 import pytest
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from tests.admin.editing import decide
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, small_city, until
+from tests.api.samples import mark
 from vicinal.api.feed import cursor, sse
 from vicinal.api.feed.subscription import Subscription
 from vicinal.api.http import admission
@@ -23,10 +23,6 @@ from vicinal.site.settings import write_settings
 @pytest.fixture(autouse=True)
 def quick_heartbeats(monkeypatch):
     monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
-
-
-def mark(event):
-    return int(datetime.fromisoformat(event["window_start"]).timestamp()) // 10, event["serial"]
 
 
 def marks_until_quiet(rig, stream):

@@ -5,32 +5,19 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import PERIOD, START_S, Rig, Stream, W, small_city, until
+from tests.api.rig import PERIOD, START_S, Rig, Stream, W, until
+from tests.api.samples import KINDS, RING, edited_city
 from tests.publisher.town import make_readings
 from tests.site.cities import vicinal
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import cache
-from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
-from vicinal.core.sensors.city import City
 from vicinal.core.settings.configuration import District
 from vicinal.site.cells import edited_cells
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.site import Site
 
-KINDS = DEFAULT_KINDS.changed({"hum": KindSettings("dBA", (0, 150), averaging="energy")})
-RING = [(5.0, 50.0), (5.1, 50.0), (5.1, 50.1), (5.0, 50.0)]
 EDIT = W + 100
-
-
-def edited_city():
-    """The first sensor and s8 are gone, so every row moves. One is new, and s9 gains two kinds."""
-    old = small_city()
-    kept = [place for place in range(1, 36) if place != 8]
-    city = old.take(np.array([*kept, 20, 9, 9]))
-    city.sensor_ids[-3] = "new"
-    city.kind[-2:] = KINDS.named("humidity").code, KINDS.named("hum").code
-    return City(**{name: getattr(city, name) for name in City.__dataclass_fields__})
 
 
 @pytest.fixture(scope="module")

@@ -9,13 +9,13 @@ import socket
 import ssl
 import threading
 import time
-from http.client import parse_headers
 from types import SimpleNamespace
 from urllib.parse import quote
 
 import pytest
 from aiohttp import http_parser
 
+from tests.api.connecting import answer, connect, request, through_aiohttp
 from tests.api.rig import ODD_IDS, START_S, Rig, W, small_city, until
 from vicinal.api.http import admission
 from vicinal.api.http import connection as connections
@@ -66,29 +66,6 @@ def taken(monkeypatch):
 
     monkeypatch.setattr(Lane, "_by_cell", noting)
     return names
-
-
-def connect(rig):
-    connection = socket.create_connection(("127.0.0.1", rig.site.node("n1").port), 30)
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    return connection
-
-
-def request(target, more=""):
-    return f"GET {target} HTTP/1.1\r\nHost: n1\r\n{more}\r\n".encode()
-
-
-def answer(file):
-    status, headers = file.readline(), dict(parse_headers(file))
-    assert headers.pop("Date")
-    headers.pop("Server", None)
-    return status, headers, file.read(int(headers["Content-Length"]))
-
-
-def through_aiohttp(rig, target):
-    with connect(rig) as connection, connection.makefile("rb") as file:
-        connection.sendall(request(target, "Content-Length: 0\r\n"))
-        return answer(file)
 
 
 def test_both_give_the_same_answers_on_one_connection(plain, taken):

@@ -7,15 +7,12 @@ from urllib.parse import quote
 import pyarrow as pa
 import pytest
 
-from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, Stream, W, until
+from tests.api.degrading import FRESH, at, degrade, ends
+from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, Stream, W
 from vicinal.api.query import coordinator, remote
 from vicinal.api.query.requests import Serials
 from vicinal.api.routes import history
 from vicinal.client import Unavailable
-from vicinal.core.timing import time_text
-
-FRESH = W + 400
-"""The first window that the restarted node is trusted with."""
 
 
 @pytest.fixture
@@ -30,12 +27,6 @@ def rig(tmp_path, monkeypatch):
         yield started
 
 
-def degrade(rig):
-    rig.cut.add("n3")
-    rig.trusted["n2"] = FRESH
-    rig.publish([FRESH, FRESH + 1], silent=[DARK])
-
-
 def recover(rig):
     rig.run(rig.commit(rig.cell, [rig.value(rig.cell, W + 361, 1)], ["n2"]))
     rig.cut.clear()
@@ -44,10 +35,6 @@ def recover(rig):
 
 def seen(answer):
     return [(row["window_start"], row["status"]) for row in answer["results"]]
-
-
-def at(window):
-    return time_text(window * 10)
 
 
 @pytest.mark.parametrize("restarted", [["n2"], ["n1", "n2"]])
@@ -106,11 +93,6 @@ def test_the_status_says_what_is_degraded(rig):
     degrade(rig)
     (problem,) = rig.get("/v1/status")["problems"]
     assert "degraded" in problem and at(FRESH) in problem
-
-
-def ends(stream):
-    until(lambda: stream.event()[0] == "unavailable")
-    return stream.cursor
 
 
 def test_a_fresh_feed_streams_new_windows_and_goes_on_after_the_recovery(rig):

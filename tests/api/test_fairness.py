@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.api.connecting import answer, connect, request
 from tests.api.rig import START_S, Rig, Stream, W, small_city, until
-from tests.api.test_connections import answer, connect, request
 from vicinal.api.http import lane, streaming, transfers, turns
 from vicinal.schema.errors import Overloaded
 

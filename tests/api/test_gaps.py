@@ -3,8 +3,8 @@
 import pyarrow.parquet as pq
 import pytest
 
+from tests.api.degrading import at
 from tests.api.rig import Protocol, Rig, W
-from tests.api.test_degraded import at
 from tests.site.cities import vicinal
 from vicinal.api.history import pages
 from vicinal.client import IncompleteHistory

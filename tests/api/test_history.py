@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import DARK, ODD_IDS, PERIOD, START_S, Protocol, Rig, W, until
+from tests.api.samples import DISTRICT, pick
 from vicinal.api.history import pages, scan, series
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series, Tallies
@@ -27,7 +28,6 @@ from vicinal.results.selection import Selection
 from vicinal.results.table import SCHEMA
 from vicinal.site.settings import write_settings
 
-DISTRICT = "/v1/districts/d%2F0"
 ALL = "stat=avg,sum,leq"
 
 
@@ -39,10 +39,6 @@ def hours(tmp_path_factory):
         rig.publish(range(W + 200, W + 540), seed=1)
         rig.publish(range(W + 540, W + 780), silent=[DARK], seed=2)
         yield rig
-
-
-def pick(rows, **wanted):
-    return [row for row in rows if wanted.items() <= row.items()]
 
 
 @pytest.mark.parametrize("owner", [DISTRICT, "/v1/sensors/s8"])

@@ -9,8 +9,8 @@ from contextlib import ExitStack, contextmanager
 import numpy as np
 import pytest
 
+from tests.api.connecting import answer, connect, request, through_aiohttp
 from tests.api.rig import DARK, Rig, W, until
-from tests.api.test_connections import answer, connect, request, through_aiohttp
 from tests.site.cities import grid_city
 from vicinal.api.http import admission
 from vicinal.api.http.lane import Lane

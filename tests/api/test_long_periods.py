@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.api.rig import DARK, PERIOD, START_S, Rig
-from tests.api.test_history import DISTRICT, pick
+from tests.api.samples import DISTRICT, pick
 from tests.archive.past import vicinal
 from vicinal.api.history import pages
 from vicinal.core.timing import Timing

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.api.degrading import at, ends
 from tests.api.rig import Protocol, Stream, W
-from tests.api.test_degraded import at, ends
 from vicinal.api.history import pages
 from vicinal.api.query import coordinator
 from vicinal.client import IncompleteHistory, Unavailable

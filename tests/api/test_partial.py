@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.admin.editing import decide
+from tests.api.degrading import at
 from tests.api.rig import DARK, Rig, Stream, W, small_city, until
-from tests.api.test_degraded import at
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator
 from vicinal.api.routes import windows

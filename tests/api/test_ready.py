@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import Protocol, Rig, W, small_city
-from tests.replication.test_recovery import play
+from tests.replication.playing import play
 from verification.simulation.disk import Platter
 from verification.simulation.world import true_s
 from vicinal.api.query.coordinator import Coordinator

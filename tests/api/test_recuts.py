@@ -7,16 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.admin.editing import decide
+from tests.api.degrading import at, ends
 from tests.api.rig import DARK, PERIOD, Rig, Stream, W, small_city, until
-from tests.api.test_degraded import at, ends
-from tests.node.changing import city_of, rows_of
+from tests.api.samples import WITHOUT_S9
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator
 from vicinal.api.rollups import periods
 from vicinal.site.site import Site
 
 RECUT, FRESH = W + 10, W + 20
-WITHOUT_S9 = city_of({name: row for name, row in rows_of(small_city()).items() if name != "s9"})
 
 
 @pytest.fixture(autouse=True)

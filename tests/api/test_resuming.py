@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from tests.api.rig import START_S, Rig, Stream, W, small_city
-from tests.api.test_changes import mark
+from tests.api.samples import mark
 from vicinal.api.feed import sse
 
 QUERY = f"form=notice&from={START_S}"

@@ -17,7 +17,7 @@ from rich.console import Console
 from yarl import URL
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
-from tests.node.test_workers import run_virtual
+from tests.node.virtual import run_virtual
 from tests.site.cities import vicinal
 from vicinal.api.feed import sse
 from vicinal.api.http import admission, server, turns
@@ -263,7 +263,7 @@ def endless(catalog):
 def test_a_worker_ends_in_mid_job_when_its_parent_goes(town, tmp_path):
     parent = f"""
 import asyncio
-from tests.api.test_service import endless
+from tests.api.samples import endless
 from vicinal.api.workers import Worker
 asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
     with subprocess.Popen(

@@ -3,46 +3,11 @@
 import msgspec
 import pytest
 
+from tests.archive.asking import RANGE, STATS, answers, keyed, subjects
 from tests.archive.past import MIDNIGHT_S, Past, replayed, sql, value_at, vicinal
 from vicinal.archive.progress import Progress
 from vicinal.core.timing import FOREVER, SPAN, Timing, time_text
 from vicinal.replication.store import MORE_TO_LOAD, Value
-from vicinal.results.block import View
-
-RANGE = f"from={MIDNIGHT_S - 86400}&to={MIDNIGHT_S + 40 * 86400}"
-STATS = "stat=avg,sum,leq"
-
-
-def subjects():
-    city, blocks = replayed()
-    overlaid = {view: int(overlay.rows[0]) for block in blocks for view, overlay in block.overlays.items()}
-    ids = "&".join(f"id={city.sensor_ids[row]}" for row in sorted({0, 74, 149, *overlaid.values()}))
-    return "scope=district", f"scope=sensor&{ids}"
-
-
-def answers(past, steps):
-    paths = (
-        f"/v1/history?{whose}&{RANGE}&{STATS}&{step}&view={view}&confidence=0.973&likely=true"
-        for whose in (*subjects(), "scope=place&id=q")
-        for step in steps
-        for view in (View if step == steps[0] else [View.READ])
-        if view == View.READ or "place" not in whose
-    )
-    return {path: past.rows(path) for path in paths}
-
-
-def keyed(rows):
-    def plain(name, value):
-        if name in ("mean", "lo", "hi", "confidence", "observed"):
-            return None if value in ("", None) else float(value)
-        return "" if value is None else str(value).lower()
-
-    found = {
-        (r["window_start"], r["scope"], r["id"], r["kind"], r["stat"]): {n: plain(n, v) for n, v in r.items()}
-        for r in rows
-    }
-    assert len(found) == len(rows) > 0
-    return found
 
 
 @pytest.mark.parametrize("window_s", [70, 3600])

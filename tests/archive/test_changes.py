@@ -4,9 +4,9 @@ from functools import partial
 
 from tests.admin.editing import decide
 from tests.api.rig import DARK, START_S, Rig, W
-from tests.api.test_recuts import WITHOUT_S9
+from tests.api.samples import WITHOUT_S9
+from tests.archive.asking import STATS, keyed
 from tests.archive.past import configure, jobs_of, sql
-from tests.archive.test_answers import STATS, keyed
 from vicinal.api.query.catalog import Catalog
 from vicinal.archive.archive import cells_of
 from vicinal.archive.jobs import CellJobs

@@ -5,8 +5,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from tests.api.rig import until
+from tests.archive.asking import answers, subjects
 from tests.archive.past import MIDNIGHT_S, Past, value_at
-from tests.archive.test_answers import answers, subjects
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import builder, cache, days
 from vicinal.client.export import confirmed_cells

@@ -7,11 +7,10 @@ import sys
 import time
 from contextlib import closing
 
-import numpy as np
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from tests.archive.asking import record
 from tests.archive.past import configure, sql, vicinal
 from tests.node.tier import Tier, status_of, until
 from vicinal.client import Client
@@ -24,29 +23,6 @@ from vicinal.storage.reader import BlockReader
 pytestmark = pytest.mark.live
 NODES, CELL = ("n1", "n2", "n3"), "p1-c1"
 FIELDS = ["window_start", "scope", "id", "kind", "stat", "status", "mean", "lo", "hi", "observed", "version"]
-
-
-def record(folder, city, windows):
-    """A hazardous day, in which one gateway's readings come late, and one sensor's never."""
-    folder.mkdir()
-    kinds = [("temperature", "pm25", "noise")[kind] for kind in city.kind]
-    columns = (
-        city.sensor_ids,
-        np.take(city.gateway_ids, city.gateway),
-        np.take(city.district_ids, city.district),
-    )
-    lines = (",".join(map(str, row)) for row in zip(*columns, kinds, city.lat, city.lon, strict=True))
-    (folder / "sensors.csv").write_text("\n".join(["sensor_id,gateway_id,district_id,kind,lat,lon", *lines]))
-    values = np.array([45.0, 400.0, 95.0])[city.kind] + np.random.default_rng(1).normal(
-        size=(len(windows), len(city))
-    )
-    times = pa.array(np.repeat(windows, len(city)), pa.timestamp("s", "UTC"))
-    readings = {"time": times, "sensor_id": city.sensor_ids * len(windows), "value": values.ravel().round(1)}
-    pq.write_table(pa.table(readings), folder / "readings.parquet")
-    period = f"{time_text(windows[40])},{time_text(windows[70])}"
-    outages = f"gateway,{city.gateway_ids[0]},{period},true\nsensor,{city.sensor_ids[-1]},{period},false"
-    (folder / "outages.csv").write_text(f"target,id,start,end,late\n{outages}\n")
-    return folder
 
 
 def rows(table):

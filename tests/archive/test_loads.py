@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.archive.asking import answers
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past
-from tests.archive.test_answers import answers
 from tests.site.cities import grid_city
 from vicinal.admin.loading import Ledger, Sender
 from vicinal.archive.archiver import Horizons

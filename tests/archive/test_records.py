@@ -12,7 +12,7 @@ from tests.archive.past import Past, configure, jobs_of, value_at
 from tests.node.changing import city_of, rows_of
 from tests.node.tier import until
 from tests.outages import grid
-from tests.report.test_command import report
+from tests.report.running import report
 from tests.web.town import Clock
 from vicinal.admin import changes
 from vicinal.alerts import state

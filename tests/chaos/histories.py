@@ -13,6 +13,7 @@ from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.scenario import Story
 from vicinal.synth.city import make_city
 from vicinal.testing.chaos.checkers.checker import History, check
+from vicinal.testing.chaos.checkers.verdict import Promise
 from vicinal.testing.chaos.history import Fault, Received, Rule, Sent, Watch
 from vicinal.testing.readers.log import Ask, Read
 
@@ -202,3 +203,41 @@ def faultless():
     for node in NODES:
         record.answers.append(Answer(Ask.ALERTS, node, FINAL_S + 3, alerts(FINAL_S, closed_ids=["a"])))
     return record
+
+
+def broken(record):
+    return {Promise(each.promise) for each in record.verdict().broken}
+
+
+def loud_spell(record, **delays_s):
+    """Over from the third window to the sixth. Each event comes after its delay, or never if that is None."""
+    record.measure_noise([50, 50, 70, 70, 70, 70, 50, 50])
+    for event, at_s in (("warned", 30), ("opened", 40), ("cleared", 70)):
+        if (after_s := delays_s.get(event, 1.0)) is not None:
+            record.tell(event, START_S + at_s, after_s)
+
+
+def never_warns(record):
+    loud_spell(record, warned=None)
+
+
+def never_alerts(record):
+    loud_spell(record, opened=None)
+
+
+def sends_an_old_all_clear(record):
+    record.measure_noise([50] + [70] * 11)
+    record.tell("warned", START_S + 20)
+    record.tell("opened", START_S + 30)
+    record.tell("cleared", START_S + 10, 77, name="earlier")
+
+
+def never_corrects_a_spell(record):
+    record.measure_noise([50] * 8)
+    record.revise_noise([50, 50, 70, 70, 70, 50])
+
+
+def never_clears(record):
+    record.measure_noise([70, 70] + [50] * 10)
+    record.tell("warned", START_S + 10)
+    record.tell("opened", START_S + 20)

@@ -17,9 +17,16 @@ from tests.chaos.histories import (
     TIMING,
     Answer,
     alerts,
+    broken,
     faultless,
+    loud_spell,
+    never_alerts,
+    never_clears,
+    never_corrects_a_spell,
+    never_warns,
     row,
     rows,
+    sends_an_old_all_clear,
     stamp,
 )
 from vicinal.core.errors import InputError
@@ -36,10 +43,6 @@ from vicinal.testing.readers.log import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60
-
-
-def broken(record):
-    return {Promise(each.promise) for each in record.verdict().broken}
 
 
 def shift(result, by):
@@ -335,22 +338,6 @@ def never_lists_the_oldest_alerts(record):
     record.answers[-1].body["next"] = stamp(START_S + 30)
 
 
-def loud_spell(record, **delays_s):
-    """Over from the third window to the sixth. Each event comes after its delay, or never if that is None."""
-    record.measure_noise([50, 50, 70, 70, 70, 70, 50, 50])
-    for event, at_s in (("warned", 30), ("opened", 40), ("cleared", 70)):
-        if (after_s := delays_s.get(event, 1.0)) is not None:
-            record.tell(event, START_S + at_s, after_s)
-
-
-def never_warns(record):
-    loud_spell(record, warned=None)
-
-
-def never_alerts(record):
-    loud_spell(record, opened=None)
-
-
 def alerts_late(record):
     loud_spell(record, opened=15.1)
 
@@ -368,13 +355,6 @@ def leaves_a_second_spell_untold(record):
 def alerts_in_quiet(record):
     record.measure_noise([50] * 8)
     record.tell("opened", CLOSE_S)
-
-
-def sends_an_old_all_clear(record):
-    record.measure_noise([50] + [70] * 11)
-    record.tell("warned", START_S + 20)
-    record.tell("opened", START_S + 30)
-    record.tell("cleared", START_S + 10, 77, name="earlier")
 
 
 def estimates_a_prompt_gateway(record):
@@ -655,11 +635,6 @@ def spell_in_an_outage(record):
     record.answers += [dataclasses.replace(answer, ask=Ask.FIRST, asked_s=CLOSE_S + 48) for answer in firsts]
 
 
-def never_corrects_a_spell(record):
-    record.measure_noise([50] * 8)
-    record.revise_noise([50, 50, 70, 70, 70, 50])
-
-
 def corrects_part_of_a_spell(record):
     never_corrects_a_spell(record)
     record.correct("over", START_S + 20, START_S + 40, FINAL_S)
@@ -685,12 +660,6 @@ def hears_less_of_an_hour(record):
 def opens_before_its_hold(record):
     record.measure_noise([50, 50, 70, 50])
     record.tell("opened", START_S + 30)
-
-
-def never_clears(record):
-    record.measure_noise([70, 70] + [50] * 10)
-    record.tell("warned", START_S + 10)
-    record.tell("opened", START_S + 20)
 
 
 def keeps_broken_sensors_from_the_operator(record):

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.chaos import test_checker
+from tests.chaos import histories
 from tests.chaos.histories import CITY, FINAL_S, START_S, TIMING, faultless
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.sensors.traits import SensorRole, Traits
@@ -54,31 +54,31 @@ def test_the_room_is_the_fall_without_that_share():
 
 
 def corrects_it_to_under(record):
-    test_checker.never_corrects_a_spell(record)
+    histories.never_corrects_a_spell(record)
     record.correct("under", START_S + 20, START_S + 50, FINAL_S)
 
 
 def corrects_it_to_undecided(record):
-    test_checker.never_corrects_a_spell(record)
+    histories.never_corrects_a_spell(record)
     record.correct("undecided", START_S + 20, START_S + 50, FINAL_S)
 
 
 @pytest.mark.parametrize(
     ("spoil", "promises"),
     [
-        (test_checker.never_alerts, set()),
+        (histories.never_alerts, set()),
         (corrects_it_to_undecided, set()),
-        (test_checker.never_warns, {Promise.TOLD}),
-        (test_checker.sends_an_old_all_clear, {Promise.TOLD_TRULY}),
-        (test_checker.never_clears, {Promise.TOLD_TRULY}),
+        (histories.never_warns, {Promise.TOLD}),
+        (histories.sends_an_old_all_clear, {Promise.TOLD_TRULY}),
+        (histories.never_clears, {Promise.TOLD_TRULY}),
         (corrects_it_to_under, {Promise.CORRECTED}),
     ],
 )
 def test_one_microphone_excuses_a_missing_alert_and_nothing_else(monkeypatch, spoil, promises):
     spoil(record := faultless())
-    assert test_checker.broken(record)
+    assert histories.broken(record)
     monkeypatch.setattr(Microphones, "share", lambda _, district, unheard: 0.99 * (district == 0))
-    assert test_checker.broken(record) == promises
+    assert histories.broken(record) == promises
 
 
 @pytest.mark.parametrize("loud", [8, 12, 13, 30])

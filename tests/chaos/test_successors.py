@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.chaos.histories import NODES, START_S, faultless
-from tests.chaos.test_checker import broken
+from tests.chaos.histories import NODES, START_S, broken, faultless
 from vicinal.testing.chaos.checkers.verdict import Promise
 from vicinal.testing.chaos.history import Fault
 

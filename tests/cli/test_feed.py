@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.live.test_feeder import Airwaves
+from tests.live.airwaves import Airwaves
 from tests.recording.folders import START_S, write
 from vicinal.cli.commands import feed
 from vicinal.core.errors import InputError

@@ -10,8 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.admin.editing import decide, proposed
+from tests.api.degrading import FRESH, at, degrade
 from tests.api.rig import START_S, Rig, Stream, W, small_city
-from tests.api.test_degraded import FRESH, at, degrade
+from tests.client.masts import PLACES, masts
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import vicinal
 from vicinal.api.history import pages
@@ -25,16 +26,6 @@ from vicinal.core.timing import Timing
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unauthorized
 from vicinal.schema.pointer import Newest, Pointer
-
-PLACES = [10, 47]
-"""Of two sensors of different kinds, far apart, that share the id `mast`."""
-
-
-def masts():
-    city = small_city(8)
-    for place in PLACES:
-        city.sensor_ids[place] = "mast"
-    return City(**{name: getattr(city, name) for name in City.__dataclass_fields__})
 
 
 @pytest.fixture(scope="module", params=[12, 1000], ids=["several cells", "one cell"])

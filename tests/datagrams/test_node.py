@@ -7,8 +7,8 @@ import time
 import msgspec
 import pytest
 
-from tests.datagrams.test_server import post
-from tests.node.test_upkeep import Lone
+from tests.datagrams.ends import post
+from tests.node.lone import Lone
 from vicinal.core.reports import coap
 from vicinal.core.reports.report import Batch, Outcome, Receipt
 from vicinal.gateway.uplink.oscore_client import OscoreClient

@@ -8,7 +8,7 @@ import sys
 import pytest
 import uvloop
 
-from tests.datagrams.ends import KID, SECRET, OneToken
+from tests.datagrams.ends import KID, SECRET, OneToken, post
 from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.node.ingest import udp
@@ -34,12 +34,6 @@ def serving(port, taken, host="127.0.0.1"):
     with contextlib.closing(DatagramServer(OneToken(), take_round)) as server:
         server.listen(host, port)
         yield server
-
-
-async def post(client, caller, body):
-    caller.setblocking(False)
-    caller.send(client.request(body))
-    return client.hear(await asyncio.wait_for(asyncio.get_running_loop().sock_recv(caller, 2000), 20))
 
 
 def test_aiocoap_is_served_through_restarts_of_both_ends(port):

@@ -1,71 +1,25 @@
 """A whole gateway, with windows of one second, and a stand-in for the nodes that also takes datagrams."""
 
-import asyncio
 import contextlib
 import random
-from functools import partial
 
-import msgspec
 import pytest
 import uvloop
 
+from tests.datagrams.ends import Ports
 from tests.gateway.centre import Centre, until
-from tests.gateway.test_service import gateway_of
-from vicinal.core.reports.report import Batch
+from tests.gateway.serving import gateway_of
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.uplink import datagrams, secrets, sender, transport_choice, udp_exchange
 from vicinal.gateway.uplink.replica_selection import Router
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.uplink.transport_choice import STANDBY_PATIENCES, TransportChoice, Via
-from vicinal.node.ingest.datagrams import DatagramServer
-from vicinal.node.ingest.keyring import NodeKeyring
-from vicinal.site import paths
 from vicinal.site.auth import credentials
-from vicinal.site.auth.tokens import Access, Role
+from vicinal.site.auth.tokens import Role
 from vicinal.site.provisioning import create
 
 pytestmark = pytest.mark.live
-
-
-class Ports:
-    """The replicas' UDP ports."""
-
-    def __init__(self, centre, stack):
-        self.centre, self.drops, self._tasks = centre, lambda data: False, set()
-        for replica, link in zip(centre.replicas, centre.file.links, strict=True):
-            keyring = NodeKeyring(paths.node_key(centre.site.path, link.name), Access(centre.site.path))
-            replica.secret_for = keyring.secret_for
-            server = stack.enter_context(
-                contextlib.closing(DatagramServer(keyring, partial(self._take, replica)))
-            )
-            server.listen(link.host, link.port)
-            server._oscore.hear = partial(self._unless_dropped, server._oscore.hear)
-
-    def _unless_dropped(self, hear, data, *rest):
-        return None if self.drops(data) else hear(data, *rest)
-
-    def _take(self, replica, arrivals):
-        async def answer(arrival):
-            arrival.reply(200, await replica.answer(msgspec.msgpack.decode(arrival.body, type=Batch)))
-
-        self._tasks.update(asyncio.create_task(answer(each)) for each in arrivals)
-
-    def batches(self):
-        return sorted(
-            (each for replica in self.centre.replicas for each in replica.batches), key=lambda b: b[0]
-        )
-
-    async def next_report(self, by_datagram, fell_back=False):
-        def has_come():
-            live = (batch for _, batch in self.batches()[before:] if len(batch.reports) == 1)
-            return any((bool(each.echo_held_s), each.fell_back) == (by_datagram, fell_back) for each in live)
-
-        before = len(self.batches())
-        await until(has_come, 60)
-
-    def connections(self):
-        return [len(replica.connections) for replica in self.centre.replicas]
 
 
 @pytest.fixture

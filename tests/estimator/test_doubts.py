@@ -5,8 +5,18 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.estimator.test_grounds import GRID_M, last_of, monitors
-from tests.estimator.towns import hole, judge, layout_at, seen, taught, town, weather
+from tests.estimator.towns import (
+    GRID_M,
+    hole,
+    judge,
+    last_of,
+    layout_at,
+    monitors,
+    seen,
+    taught,
+    town,
+    weather,
+)
 from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.engine import Estimator
 

@@ -5,23 +5,23 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
+from tests.estimator.towns import (
+    GRID_M,
+    dark_from,
+    hole,
+    judge,
+    last_of,
+    monitors,
+    seen,
+    taught,
+    town,
+    weather,
+)
 from vicinal.core.bounds.estimates import Reason
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.settings.layout import Layout
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
-
-GRID_M = 1500.0 * np.stack(np.divmod(np.arange(20), 5), axis=1)
-
-
-def monitors(xy_m=GRID_M, window_s=3600):
-    return layout_at(xy_m, np.arange(len(xy_m)), np.arange(len(xy_m)) % 2, window_s=window_s)
-
-
-def last_of(layout, values, dark, first):
-    estimator = taught(layout, values[:-1], dark_from(values, dark, first))
-    return estimator.estimate(len(values) - 1, seen(values[-1], dark))
 
 
 def all_unknown(estimates):

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import town
-from tests.test_native import needs_extension
+from tests.native import needs_extension
 from vicinal import native
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import BLOCKS, SPAN_MAX, History

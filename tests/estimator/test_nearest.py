@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
-from tests.test_native import needs_extension
+from tests.native import needs_extension
 from vicinal import native
 from vicinal.core.geometry.nearest import nearest_chosen
 from vicinal.estimator.kriging.neighbourhoods import nearest

@@ -3,31 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.estimator.towns import hole, rms, town, weather
+from tests.estimator.towns import hole, outage, rms, scattered, town, weather
 from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.local import Local
-from vicinal.estimator.fit.whittle import Fitter
-from vicinal.estimator.history import History
 from vicinal.estimator.kriging.districts import totals
 from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.members import Members
-from vicinal.estimator.stepwise import finished
-
-
-def outage(layout, values, dark, heard: int, by_street=False):
-    """The arguments of `solve` for the last window, if the `dark` sensors gave only the first `heard`."""
-    geometry, last = Geometry(layout.city.xy_m, layout.city.gateway, by_street), len(values) - 1
-    history, seen = History(geometry), values.copy()
-    seen[heard:, dark] = np.nan
-    for window in range(last):
-        history.add(window, seen[window])
-    kernel = finished(Fitter(geometry).fit(history, last, history.columns(seen[last])))
-    return geometry, history, kernel, last, seen[last], np.flatnonzero(dark)
-
-
-def scattered(layout, seed: int) -> np.ndarray:
-    return np.isin(layout.city.gateway, np.random.default_rng(seed).choice(100, 12, replace=False))
 
 
 def test_lively_and_quiet_streets_each_get_their_own_variance():

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.estimator.test_sensors import outage, scattered
-from tests.estimator.towns import layout_at, rms, town, weather
+from tests.estimator.towns import layout_at, outage, rms, scattered, town, weather
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.intervals import holdout
 from vicinal.estimator.kriging.posterior import solve

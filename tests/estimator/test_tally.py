@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.test_native import needs_extension
+from tests.native import needs_extension
 from vicinal.estimator.plume.tally import CompiledTally, Silent, Sources, Tally
 
 

@@ -10,7 +10,11 @@ from vicinal.core.quantities.kinds import Kind
 from vicinal.core.sensors.city import City
 from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import Timing
+from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.engine import Estimator
+from vicinal.estimator.fit.whittle import Fitter
+from vicinal.estimator.history import History
+from vicinal.estimator.stepwise import finished
 
 METRES_PER_DEGREE = 111_195.0
 
@@ -121,3 +125,30 @@ def assert_run_holds(
 
 def rms(values) -> float:
     return float(np.sqrt(np.mean(np.square(values))))
+
+
+GRID_M = 1500.0 * np.stack(np.divmod(np.arange(20), 5), axis=1)
+
+
+def monitors(xy_m=GRID_M, window_s=3600):
+    return layout_at(xy_m, np.arange(len(xy_m)), np.arange(len(xy_m)) % 2, window_s=window_s)
+
+
+def last_of(layout, values, dark, first):
+    estimator = taught(layout, values[:-1], dark_from(values, dark, first))
+    return estimator.estimate(len(values) - 1, seen(values[-1], dark))
+
+
+def outage(layout, values, dark, heard: int, by_street=False):
+    """The arguments of `solve` for the last window, if the `dark` sensors gave only the first `heard`."""
+    geometry, last = Geometry(layout.city.xy_m, layout.city.gateway, by_street), len(values) - 1
+    history, seen = History(geometry), values.copy()
+    seen[heard:, dark] = np.nan
+    for window in range(last):
+        history.add(window, seen[window])
+    kernel = finished(Fitter(geometry).fit(history, last, history.columns(seen[last])))
+    return geometry, history, kernel, last, seen[last], np.flatnonzero(dark)
+
+
+def scattered(layout, seed: int) -> np.ndarray:
+    return np.isin(layout.city.gateway, np.random.default_rng(seed).choice(100, 12, replace=False))

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.pole import ROSTER, START, Pole
-from tests.gateway.test_proof import errors_s, exchange, live, settle
+from tests.gateway.proving import errors_s, exchange, live, settle
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.receiver import Receiver

@@ -4,22 +4,16 @@ Only released interfaces may be used here, so that no redesign has a reason to e
 The scripts in `released/` say what the fixtures hold.
 """
 
-import itertools
 import json
-import math
 import shutil
-from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta
-from pathlib import Path
 
 import pytest
 
-from tests.formats.running import NODES, Running, key, to_rows, until
+from tests.formats.resuming import FIXTURE, check_late_readings_count, check_results, resume, same
+from tests.formats.running import NODES, Running, until
 from vicinal.gateway.spool import read_spool
-from vicinal.gateway.spool.records import UNNAMED_MAGIC
 
 pytestmark = pytest.mark.live
-FIXTURE = Path(__file__).parent / "released" / "08ca50a.tar.xz"
 RELEASES = ("08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648")
 RELEASES += ("4dece0a-level-1", "4dece0a", "ec1130d2")
 LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "closed", "terms")
@@ -38,47 +32,6 @@ def site(tmp_path, expected):
         yield running
 
 
-def same(old, new):
-    """New fields are allowed. Numbers may differ only as two machines' arithmetic does."""
-    if isinstance(old, dict):
-        return isinstance(new, dict) and all(name in new and same(old[name], new[name]) for name in old)
-    if isinstance(old, list):
-        return isinstance(new, list) and len(old) == len(new) and all(map(same, old, new))
-    if isinstance(old, float):
-        return isinstance(new, int | float) and math.isclose(old, new, rel_tol=1e-9, abs_tol=1e-7)
-    return old == new
-
-
-def as_now(old, new):
-    """What an old row should be today: an hour's version has the formula's number on top.
-
-    A sum no longer fills in the windows that lack its row, but its bound must still hold the old one.
-    """
-    start, end = (datetime.fromisoformat(old[name]) for name in ("window_start", "window_end"))
-    if end - start < timedelta(hours=1):
-        return old
-    old = old | {"version": old["version"] % 2**40 + 2**40}
-    if (old["stat"], old["status"]) == ("sum", "partial") and new["mean"] < old["mean"] * 0.999:
-        assert new["lo"] <= new["mean"] and new["lo"] <= old["lo"] and same(old["hi"], new["hi"]), (old, new)
-        return old | {"mean": new["mean"], "lo": new["lo"]}
-    return old
-
-
-def check_results(site, expected, *stages):
-    """Windows and hours over HTTP, from each node in turn, and every sensor through `vicinal export`."""
-
-    def check(path, node):
-        wanted = {key(row): row for stage in stages for row in to_rows(expected[stage][path])}
-        rows = site.exported(expected["end_s"]) if path == "export" else site.rows(path, node)
-        assert sorted(map(key, rows)) == sorted(wanted), path
-        changed = [(wanted[key(row)], row) for row in rows if not same(as_now(wanted[key(row)], row), row)]
-        assert not changed, f"{path}: {len(changed)} rows differ. The first was, and is: {changed[0]}"
-
-    paths = sorted(expected["before"], key=lambda path: path != "export")
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(check, paths, itertools.cycle(NODES)))
-
-
 def check_alerts(site, expected):
     old = expected["alerts"]
     for node in NODES:
@@ -95,22 +48,6 @@ def check_alerts(site, expected):
             if "clear" in corrected:  # It was always false. These fixtures' are far under, and fully heard.
                 corrected["clear"] = corrected["verdict"] == "under"
         assert same(answer["verdicts"], site.get(path)["verdicts"]), path
-
-
-def check_late_readings_count(site, late):
-    site.wait_until_exact(late)
-    for sensor, start_s, mean in late:
-        [row] = site.rows(f"/v1/sensors/{sensor}?stat=avg&at={start_s}")
-        assert (row["version"], row["observed"]) == (2, 1)
-        assert row["lo"] == row["mean"] == row["hi"] == pytest.approx(mean, abs=0.01)
-
-
-def resume(site, gateway):
-    """A spool of release 0.1.0 names no site, so its upgrade step is to vouch for it."""
-    files = (site.site / "data" / "gateways" / gateway).glob("spool/*.spool")
-    unnamed = any(path.read_bytes().startswith(UNNAMED_MAGIC) for path in files)
-    site.run("gateway", "--id", gateway, "--resume", *["--trust-clock"] * unnamed)
-    site.start(gateway)
 
 
 def test_its_nodes_keep_every_result_and_take_up_the_reports_that_waited(site, expected):

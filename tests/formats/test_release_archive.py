@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.formats.resuming import same
 from tests.formats.running import NODES, Running, to_rows, with_store
-from tests.formats.test_release import same
 
 pytestmark = [pytest.mark.live, pytest.mark.skipif(not shutil.which("minio"), reason="needs minio")]
 

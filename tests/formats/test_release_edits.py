@@ -6,8 +6,8 @@ import shutil
 import numpy as np
 import pytest
 
+from tests.formats.resuming import FIXTURE, check_late_readings_count, check_results, resume
 from tests.formats.running import NODES, Running, until
-from tests.formats.test_release import FIXTURE, check_late_readings_count, check_results, resume
 from vicinal.recording.sensors import write_sensors
 from vicinal.site import alerts_file
 from vicinal.site.site import Site

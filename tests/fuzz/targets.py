@@ -27,11 +27,11 @@ import psutil
 import pytest
 
 from tests.fuzz.mutation import spoil, spoil_bytes
+from tests.gateway.opening import ROSTER, START, open_core
 from tests.gateway.pole import Pole
 from tests.gateway.street import check_report, make_readings, unpack
-from tests.gateway.test_core import ROSTER, START, open_core
 from tests.publisher import town
-from tests.storage import test_damage as damage
+from tests.storage import filling
 from tests.storage.contract import BASE
 from vicinal.api.feed import cursor
 from vicinal.core.errors import Damaged, InputError
@@ -110,18 +110,18 @@ def rows(rng):
         while True:
             shutil.copytree(original, data)
             _spoil_a_row(rng.choice(sorted(data.rglob("*.db"))), rng)
-            with closing(BlockReader(data, damage.CELL)) as reader:
-                for value in damage.VALUES:
+            with closing(BlockReader(data, filling.CELL)) as reader:
+                for value in filling.VALUES:
                     with suppress(Damaged):
                         assert reader.value(value.window) in (value, None)
                 with suppress(Damaged):
-                    assert set(reader.reports(BASE + 30)) <= {each.body for each in damage.REPORTS}
-            yield "refused" if asyncio.run(damage.recover(data))[1] else "taken"
+                    assert set(reader.reports(BASE + 30)) <= {each.body for each in filling.REPORTS}
+            yield "refused" if asyncio.run(filling.recover(data))[1] else "taken"
             shutil.rmtree(data)
 
 
 async def _fill(folder):
-    await (await damage.fill(folder)).close()
+    await (await filling.fill(folder)).close()
 
 
 def _spoil_a_row(path, rng):

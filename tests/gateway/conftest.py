@@ -1,6 +1,7 @@
 import pytest
 
 from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto, needs_rabbitmq
+from tests.gateway.refusing import receiver  # noqa: F401
 from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.receiver import Receiver
 

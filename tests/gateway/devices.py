@@ -3,6 +3,7 @@
 Each is from a device that measures 10 °C, 40% and 8 µg/m³ of PM2.5, as far as it has those kinds.
 """
 
+import base64
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -414,3 +415,25 @@ SAMPLES = {
         age_s=7,
     ),
 }
+
+
+async def ask_as_devices_do(session, url, token, device, kind):
+    """For the servers of gateways and of hubs alike."""
+
+    async def status(method, **options):
+        async with session.request(method, url, **options) as answer:
+            if answer.status == 202:
+                assert (await answer.json())["readings"] == 1
+            return answer.status
+
+    def basic(password):
+        return {"Authorization": "Basic " + base64.b64encode(f"anyone:{password}".encode()).decode()}
+
+    fields = {"id": device, kind: "31"}
+    assert await status("POST", json=fields, headers=basic(token)) == 202
+    assert await status("POST", data=fields, params={"token": token}) == 202
+    assert await status("GET", params=fields | {"PASSWORD": token}) == 202
+    assert await status("POST", data=fields, params={kind: "32", "token": token}) == 400
+    assert await status("GET", headers=basic(token)) == await status("HEAD", params={"token": token}) == 405
+    for wrong in basic("other"), basic(""), {"Authorization": "Basic"}, {"Authorization": "Basic é"}, {}:
+        assert await status("GET", params=fields | {"PASSWORD": "other"}, headers=wrong) == 401

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.gateway.closing import ROSTER, close_all
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
 from vicinal.core.bounds.spread import offsets_at
 from vicinal.core.errors import InputError
@@ -13,15 +14,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results.imputed_tails import DISTRICT_CURVES, SENSOR_CURVES
 
-ROSTER = make_roster()
 KINDS = np.array(ROSTER.kinds)
-
-
-def close_all(readings, roster=ROSTER, timing=TIMING):
-    closer = Aggregator(roster, timing, Kinds())
-    windows = np.split(readings, readings.shape[1] // timing.readings, axis=1)
-    bodies = [closer.close(1000 + w, values) for w, values in enumerate(windows)]
-    return [unpack(body, roster, timing) for body in bodies if body]
 
 
 def covariances(report, counts, size=10):

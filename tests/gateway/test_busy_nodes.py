@@ -9,7 +9,7 @@ import pytest
 import uvloop
 
 from tests.gateway.centre import Centre, until
-from tests.gateway.test_service import gateway_of
+from tests.gateway.serving import gateway_of
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import Batch

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.gateway.opening import ROSTER, START, WINDOW, open_core
 from tests.gateway.street import check_report, make_file, make_readings, make_roster, unpack
 from vicinal.core.quantities.kinds import Kinds, KindSettings
 from vicinal.core.reports.report import Outcome, Receipt
@@ -21,15 +22,7 @@ from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
 
-ROSTER = make_roster(6)
-WINDOW = 180_000_000
-START = WINDOW * 10
 TRUTH = make_readings(ROSTER, 10)
-
-
-def open_core(path, now_s=START):
-    notices = Notices("g")
-    return GatewayCore(make_file(ROSTER), Spool(path, notices), notices, now_s)
 
 
 @pytest.fixture

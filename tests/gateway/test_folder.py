@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.gateway.centre import Centre, until
 from tests.gateway.folders import contents
-from tests.gateway.test_inputs import gateway_of
+from tests.gateway.listening import gateway_of
 from vicinal.core import levels
 from vicinal.core.errors import InputError, TooNew
 from vicinal.core.timing import Timing

@@ -10,8 +10,8 @@ import pytest
 import uvloop
 
 from tests.gateway.centre import Centre
+from tests.gateway.closing import uncounted
 from tests.gateway.pole import KINDS, START, Pole
-from tests.gateway.test_revision import uncounted
 from vicinal.core.reports.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices

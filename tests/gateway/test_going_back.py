@@ -15,8 +15,8 @@ from tests.formats.running import Running
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
 from tests.gateway.folders import contents
+from tests.gateway.listening import gateway_of, subscribed
 from tests.gateway.pole import START, Pole
-from tests.gateway.test_inputs import gateway_of, subscribed
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.reports.report import FORMAT, decode_report

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from tests.gateway.pole import START, Pole
-from tests.gateway.test_proof import DAY_S, errors_s, exchange, live, settle
+from tests.gateway.proving import DAY_S, errors_s, exchange, live, settle
 from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway import clock_sets

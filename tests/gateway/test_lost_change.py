@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from tests.gateway.closing import uncounted
+from tests.gateway.editing import DUST, TIMING, WITHOUT_DUST, Edited, term
 from tests.gateway.pole import ROSTER, START
 from tests.gateway.street import make_file
-from tests.gateway.test_edits import DUST, TIMING, WITHOUT_DUST, Edited, term
-from tests.gateway.test_revision import uncounted
 from vicinal.core.reports.report import Assignment, Outcome, Receipt, decode_report
 from vicinal.core.sensors.schedule import Schedule
 from vicinal.gateway.config import FORMAT, Kept

@@ -1,6 +1,5 @@
 """What real devices send: arrays of names and values, forms and query strings."""
 
-import base64
 import json
 from datetime import UTC, datetime
 
@@ -108,25 +107,3 @@ def test_json_that_curl_calls_a_form_stays_as_it_is_and_a_field_may_not_differ_f
     }
     with pytest.raises(InputError, match="given twice"):
         payload_of(b"pm25=9", FORM, b"pm25=8")
-
-
-async def ask_as_devices_do(session, url, token, device, kind):
-    """For the servers of gateways and of hubs alike."""
-
-    async def status(method, **options):
-        async with session.request(method, url, **options) as answer:
-            if answer.status == 202:
-                assert (await answer.json())["readings"] == 1
-            return answer.status
-
-    def basic(password):
-        return {"Authorization": "Basic " + base64.b64encode(f"anyone:{password}".encode()).decode()}
-
-    fields = {"id": device, kind: "31"}
-    assert await status("POST", json=fields, headers=basic(token)) == 202
-    assert await status("POST", data=fields, params={"token": token}) == 202
-    assert await status("GET", params=fields | {"PASSWORD": token}) == 202
-    assert await status("POST", data=fields, params={kind: "32", "token": token}) == 400
-    assert await status("GET", headers=basic(token)) == await status("HEAD", params={"token": token}) == 405
-    for wrong in basic("other"), basic(""), {"Authorization": "Basic"}, {"Authorization": "Basic é"}, {}:
-        assert await status("GET", params=fields | {"PASSWORD": "other"}, headers=wrong) == 401

@@ -1,7 +1,7 @@
 """What a gateway knows of its earlier clocks outlasts a power cut that empties the files just written."""
 
 from tests.gateway.pole import START, Pole
-from tests.gateway.test_proof import live, settle
+from tests.gateway.proving import live, settle
 from vicinal.core.timing import Timing
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import psutil
 import pytest
 
-from tests.datagrams.test_uplink import Ports
+from tests.datagrams.ends import Ports
 from tests.gateway.centre import Centre, until
 from vicinal.core.timing import Timing
 

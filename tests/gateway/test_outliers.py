@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
+from tests.gateway.closing import close_all
 from tests.gateway.street import make_readings, make_roster
-from tests.gateway.test_aggregate import close_all
 
 HEAT, SMOKE, NOISE = 0, 1, 2
 

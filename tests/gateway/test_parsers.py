@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import random
 
 import msgspec
 import numpy as np
@@ -11,39 +10,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 from scipy.linalg.lapack import dpptrf
 
-from tests.gateway.street import TIMING, check_report, make_file, make_readings, make_roster, unpack
-from tests.gateway.test_core import START, open_core
+from tests.gateway.mutants import ROSTER, make_publisher, mutants
+from tests.gateway.opening import START, open_core
+from tests.gateway.street import TIMING, check_report, make_file, make_readings, unpack
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.reports.report import decode_report
 from vicinal.core.reports.reportcheck import RosterFacts, _surely_definite, find_faults
-from vicinal.core.sensors.city import City
-from vicinal.core.settings.layout import Layout
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import in_range
-from vicinal.publisher.publisher import Publisher
 from vicinal.results.codec import decode
-
-ROSTER = make_roster(6)
-ODD = [None, True, -1, 0, 2**63, -(2**63), 1e300, np.nan, np.inf, 1e-9, "", "é", b"", b"abc", [], [[]], {}]
-
-
-def mutants(data, seed, count):
-    rng = random.Random(seed)
-    for _ in range(count):
-        place, fields = rng.randrange(len(data)), msgspec.msgpack.decode(data)
-        fields[rng.randrange(len(fields))] = rng.choice(ODD)
-        yield rng.choice(
-            [
-                data[:place],
-                data[:place] + rng.randbytes(rng.randrange(4)) + data[place:],
-                *[data[:place] + rng.randbytes(size) + data[place + size :] for size in (1, 1, 2, 4)],
-                msgspec.msgpack.encode(fields),
-                rng.randbytes(place),
-            ]
-        )
-    yield bytes([data[0] + 1]) + data[1:] + b"\x91" * 60_000
 
 
 def part_filled():
@@ -70,12 +47,6 @@ def test_no_datagram_breaks_the_gateway_or_its_reports(tmp_path):
     core.filing.flush(START + 5)
     checked = [unpack(entry.report, ROSTER) for _ in range(2) for entry in core.step(START + 11)[0]]
     assert checked and core.counters["malformed"] > 1000 and core.counters["unknown_sensor"]
-
-
-def make_publisher():
-    columns = np.array(ROSTER.kinds), np.array(ROSTER.lat), np.array(ROSTER.lon)
-    layout = Layout(City.from_columns(ROSTER.sensors, ["g"] * 6, ["d"] * 6, *columns), 6)
-    return Publisher(layout, [])
 
 
 def test_every_mutant_report_that_passes_can_be_published():

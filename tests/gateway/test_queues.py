@@ -13,9 +13,8 @@ from paho.mqtt.client import CallbackAPIVersion, Client
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
+from tests.gateway.listening import SOURCE, gateway_of, is_drained, subscribed
 from tests.gateway.pole import Pole
-from tests.gateway.test_inputs import gateway_of, subscribed
-from tests.gateway.test_retained import SOURCE, is_drained
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs import interpreter, mqtt, mqtt_link, queue_watch, queues, saver, twins
 from vicinal.gateway.inputs.freshness import Freshness

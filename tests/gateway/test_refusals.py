@@ -6,43 +6,15 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from tests.gateway.payloads import CHIRP, EUI, NOW, ROSTER, STAMP, THINGS, read
+from tests.gateway.refusing import dropped, uplink
 from tests.gateway.street import make_file
-from tests.gateway.test_payloads import CHIRP, EUI, NOW, ROSTER, STAMP, THINGS, Taker, read
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.gateway import datagram, losses
-from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.settings import PayloadSettings
-from vicinal.gateway.intake import Intake
-from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.spool import Spool
 
 BOTH = {"temperature": 19, "pm25": 8}
-
-
-@pytest.fixture
-def receiver(tmp_path):
-    def make(file=None, **settings):
-        notices = Notices("g")
-        core = GatewayCore(file or make_file(ROSTER), Spool(tmp_path, notices), notices, NOW)
-        core.spool.trust(core.clock.origin)
-        return Taker(Intake(core, lambda: None), msgspec.convert(settings, PayloadSettings))
-
-    return make
-
-
-def dropped(taker):
-    return " ".join(taker.core.dropped())
-
-
-def uplink(format_, values, second=0, counter=9, data="AQI="):
-    if format_ == "json":
-        return {"id": EUI, "time": NOW + second} | values
-    if format_ == "chirpstack":
-        return CHIRP | {"time": NOW + second, "fCnt": counter, "data": data, "object": values}
-    inner = {"f_port": 2, "received_at": NOW + second, "frm_payload": data, "decoded_payload": values}
-    return THINGS | {"uplink_message": inner | ({"f_cnt": counter} if counter else {})}
 
 
 @pytest.mark.parametrize(

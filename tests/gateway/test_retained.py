@@ -11,8 +11,8 @@ import uvloop
 
 from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto
 from tests.gateway.centre import Centre, until
+from tests.gateway.listening import SOURCE, gateway_of, is_drained
 from tests.gateway.pole import Pole
-from tests.gateway.test_inputs import gateway_of
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.mqtt_link import Connection, Link
 from vicinal.gateway.inputs.queue_watch import QueueWatch
@@ -153,17 +153,6 @@ def test_the_brokers_queue_outlasts_a_change_of_the_topic_and_a_new_disk(broker,
             await until(lambda: core.counters["readings"] == 1)
 
     uvloop.run(story())
-
-
-SOURCE = """[sources.{}]
-url = "mqtt://127.0.0.1:{}/city/{}"
-format = "json"
-fields = {{ x = {{ kind = "temperature", scale = {} }} }}
-"""
-
-
-def is_drained(core, sources=1):
-    return (core.spool.data_dir / "sessions").read_bytes().count(b'"vicinal') == sources
 
 
 def publish(broker, value):

@@ -1,6 +1,5 @@
 """A result is the average of every reading that has come. One that cannot be counted is refused by name."""
 
-import csv
 import shutil
 import time
 
@@ -8,8 +7,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.gateway.closing import uncounted
+from tests.gateway.completing import Street
 from tests.gateway.pole import ROSTER, START, Pole
-from tests.gateway.test_completeness import Street
 from vicinal.core.timing import Timing
 from vicinal.gateway.spool import departed, old_segments, recent
 from vicinal.gateway.spool.spool import KEEP_S
@@ -38,11 +38,6 @@ def let_hours_pass(pole, seconds):
     pole.true_s += seconds + 1
     pole.run(20)
     pole.core.spool.tidy()
-
-
-def uncounted(pole):
-    with (pole.folder / "uncounted.csv").open() as file:
-        return [(row["sensor_id"], float(row["time"]), float(row["value"])) for row in csv.DictReader(file)]
 
 
 @pytest.mark.parametrize("fault", ["none", "crash", "power cut", "five hours"])

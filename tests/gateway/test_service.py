@@ -14,6 +14,7 @@ import pytest
 import uvloop
 
 from tests.gateway.centre import Centre, true_time, until
+from tests.gateway.serving import gateway_of
 from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
 from vicinal.aio import Background, first_good
@@ -38,18 +39,6 @@ def play(tmp_path):
             await story(centre)
 
     return lambda story: uvloop.run(main(story))
-
-
-@contextlib.asynccontextmanager
-async def gateway_of(centre, file=None, **options):
-    """Ends as a crash would."""
-    task = asyncio.create_task(Gateway(file or centre.file, centre.data, **options).run())
-    try:
-        yield
-    finally:
-        task.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
 
 
 def spooled(centre, outcome):

@@ -8,7 +8,7 @@ import uvloop
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
-from tests.gateway.test_inputs import gateway_of, subscribed
+from tests.gateway.listening import gateway_of, subscribed
 from vicinal.aio import Background
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs import mqtt_link

@@ -9,7 +9,7 @@ import uvloop
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
-from tests.gateway.test_inputs import gateway_of
+from tests.gateway.listening import gateway_of
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import read_inputs

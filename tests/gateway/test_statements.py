@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from tests.gateway.parsing import parse, receiver_of, values_in
+from tests.gateway.payloads import EUI, NOW, read
 from tests.gateway.pole import ROSTER, START, Pole
-from tests.gateway.test_payloads import EUI, NOW, read
-from tests.gateway.test_refusals import dropped, receiver, uplink
+from tests.gateway.refusing import dropped, receiver, uplink
 from vicinal.core.errors import InputError
 from vicinal.core.hints.headings import unit_in_name
 from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSpec

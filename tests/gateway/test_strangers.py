@@ -3,7 +3,7 @@
 import pytest
 
 from tests.gateway.pole import START, Pole
-from tests.gateway.test_terms import store_a_report
+from tests.gateway.storing import store_a_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs import strangers
 from vicinal.gateway.inputs.readings import Message

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from tests.admin.editing import decide
+from tests.gateway.storing import START, WINDOW, store_a_report
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
@@ -33,7 +34,7 @@ from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
-from vicinal.gateway.spool.spool import Entry, Spool, read_spool
+from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Role
@@ -43,8 +44,6 @@ from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
 
-WINDOW = 180_000_000
-START = 10 * WINDOW
 CO2 = "\n[kinds.co2]\nunit = 'ppm'\nrange = [0, 10000]\n"
 
 
@@ -110,10 +109,6 @@ class Pole:
                 if rank > found.get(key := (name, report.window - WINDOW), [0, 0]):
                     found[key] = rank
         return {key: count for key, (_, count) in found.items()}
-
-
-def store_a_report(core):
-    core.outbox.settle([Entry(0, b"")], Receipt(START, [Outcome.STORED]))
 
 
 @pytest.fixture

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.gateway.pole import ROSTER, START, Pole
-from tests.gateway.test_proof import errors_s, exchange, live, settle
+from tests.gateway.proving import errors_s, exchange, live, settle
 from vicinal.admin.release import choose
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import Kinds

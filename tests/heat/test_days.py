@@ -8,49 +8,21 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.alerts.town import UNKNOWN, Cell, broken, open_alerts, town
+from tests.alerts.town import UNKNOWN, broken, open_alerts
 from tests.heat.muggy import VECTORS
+from tests.heat.summer import NIGHTS, UNSURE, ZONE, Summer
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.judging import ledger
 from vicinal.alerts.state import Alert, Mark, Verdict
 from vicinal.alerts.views import Verdicts, Views
-from vicinal.core.settings.rules import Rule
-from vicinal.core.timing import HOUR_S, Timing
+from vicinal.core.timing import HOUR_S
 from vicinal.results.block import Cause
 
-ZONE = "Europe/Madrid"
-NIGHTS = Rule("heat", "temperature", 20.0, hours="22:00-06:00", daily="lowest", days=3, time_zone=ZONE)
-NIGHTS = replace(NIGHTS, districts=("north",))
 HOT_DAYS = replace(NIGHTS, threshold=35.0, hours="", daily="highest", days=2)
-UNSURE = {"sd": 3.0, "observed": 0.5}
 
 
 def is_clear(state):
     return Verdicts(state, state.index, None).is_clear(0, trial=False)
-
-
-class Summer(Cell):
-    """It begins at a local time, and runs by the hour."""
-
-    def __init__(self, rule, start="2026-07-01T12:00", window_s=1200, **layout):
-        self.timing, self.zone = Timing(window_s, window_s // 10), ZoneInfo(rule.time_zone)
-        super().__init__([rule], town(timing=self.timing, **{"kinds": (0,)} | layout), self.at(start))
-
-    def at(self, text):
-        """The window that starts then."""
-        return self.timing.window_at(datetime.fromisoformat(text).replace(tzinfo=self.zone).timestamp())
-
-    def until(self, text, mean, **values):
-        return self.run(self.at(f"2026-07-{text}:00") - self.window, mean=mean, **values)
-
-    def story(self, state):
-        """Each step of each alert, with the local day and time of its window's close."""
-        alerts = [link.record for link in self.records()] + [track.alert for track in state.tracks]
-        steps = (step for each in alerts if isinstance(each, Alert) and each.terms for step in each.steps)
-        times = (
-            (step, datetime.fromtimestamp(self.timing.close_s(step.window), self.zone)) for step in steps
-        )
-        return [f"{time:%dT%H:%M} {step.event}" for step, time in times]
 
 
 @pytest.mark.parametrize("case", VECTORS["nights"], ids=["spring", "autumn"])

@@ -12,7 +12,7 @@ from tests.api.rig import START_S, Rig, W
 from tests.archive.past import configure, jobs_of, sql
 from tests.heat.muggy import Town, apply, muggy_city
 from tests.outages.grid import grid_city
-from tests.replay.test_commands import vicinal
+from tests.replay.running import vicinal
 from tests.web.town import Clock
 from vicinal.archive.progress import Progress
 from vicinal.core.errors import InputError

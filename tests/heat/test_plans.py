@@ -8,8 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import proposed
-from tests.alerts.test_cap import parse
-from tests.alerts.test_delivery import with_webhook
+from tests.alerts.receivers import parse, with_webhook
 from tests.alerts.town import WARY, Cell, open_alerts
 from tests.heat.muggy import muggy_city
 from vicinal.alerts.notify import cap

@@ -20,7 +20,7 @@ import mqtt5
 import numpy as np
 
 from tests.node.tier import Tier, until
-from tests.site.test_groups import city_of
+from tests.site.cities import city_of
 from vicinal.client import Client
 from vicinal.core.sensors.grouping import grouped
 from vicinal.hub.packets import Version3

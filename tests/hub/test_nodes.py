@@ -9,8 +9,7 @@ import numpy as np
 import pytest
 
 from tests.node.tier import TIMING, Tier, until
-from tests.site.cities import country, vicinal, write_list
-from tests.site.test_groups import city_of
+from tests.site.cities import city_of, country, vicinal, write_list
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import Batch, Outcome, Withheld
 from vicinal.core.sensors.grouping import grouped

@@ -3,23 +3,12 @@
 import numpy as np
 import pytest
 
-from tests.hub.world import START_S, World, lists_of, roster
+from tests.hub.world import START_S, World, lists_of, report_of, roster
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.report import decode_report, error_sds
 from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
-from vicinal.hub.readings import Readings
-from vicinal.hub.summary import reports_of
-
-
-def report_of(own, timing, values):
-    """`values` is (sensors, periods), NaN where missing."""
-    index = lists_of(timing, (0, [own])).index_at(0)
-    rows, periods = np.nonzero(values == values)
-    stamps = 2000 * timing.period_s * periods + 1000
-    readings = Readings(index.keys[rows], stamps.astype("<u4"), values[rows, periods].astype("<f4"))
-    return reports_of(index, np.array([0]), 7, readings.distinct()[0], Readings.joined([]), timing, "site")[0]
 
 
 @pytest.mark.parametrize("timing", [Timing(10, 10), Timing(10, 2)])

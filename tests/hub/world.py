@@ -21,8 +21,10 @@ from vicinal.hub.held import decoded
 from vicinal.hub.lists import Lists
 from vicinal.hub.log import CLAIMS, Log
 from vicinal.hub.posting import Post
+from vicinal.hub.readings import Readings
 from vicinal.hub.reporting import Reporter
 from vicinal.hub.streams import Delivery, tick_at
+from vicinal.hub.summary import reports_of
 from vicinal.hub.ticks import Tick
 from vicinal.hub.twins import FORMAT, Feed, Frame, Hello
 
@@ -259,3 +261,12 @@ class World:
 
 def message(device, **fields):
     return json.dumps({"id": device} | fields).encode()
+
+
+def report_of(own, timing, values):
+    """`values` is (sensors, periods), NaN where missing."""
+    index = lists_of(timing, (0, [own])).index_at(0)
+    rows, periods = np.nonzero(values == values)
+    stamps = 2000 * timing.period_s * periods + 1000
+    readings = Readings(index.keys[rows], stamps.astype("<u4"), values[rows, periods].astype("<f4"))
+    return reports_of(index, np.array([0]), 7, readings.distinct()[0], Readings.joined([]), timing, "site")[0]

@@ -8,7 +8,7 @@ import sys
 import psutil
 import pytest
 
-from tests.live.test_supervisor import eventually, gone
+from tests.live.waiting import eventually, gone
 from vicinal.client import Client
 from vicinal.core.timing import Timing
 from vicinal.live import demo

@@ -7,7 +7,7 @@ import aiohttp
 import pyarrow.parquet as pq
 import pytest
 
-from tests.gateway.test_makes import ask_as_devices_do
+from tests.gateway.devices import ask_as_devices_do
 from tests.site.cities import country, vicinal, write_list
 from vicinal.core.timing import Timing
 from vicinal.live import country_demo

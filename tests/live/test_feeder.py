@@ -1,13 +1,10 @@
 """The feeder on a virtual clock, against the delivery rules that replay uses."""
 
-import socket
-import time
-
 import numpy as np
 import pytest
 
+from tests.live.airwaves import TIMING, Airwaves
 from vicinal.core.errors import InputError
-from vicinal.core.timing import Timing
 from vicinal.gateway import control, datagram
 from vicinal.live.field.feeder import Feeder, from_now
 from vicinal.recording.delivery import Delivery
@@ -15,26 +12,6 @@ from vicinal.recording.periods import Outage
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site
 from vicinal.synth import make_city, scenarios
-
-TIMING = Timing()
-
-
-class Airwaves:
-    """Stands in for the clock and the socket, and notes what is sent when."""
-
-    def __init__(self, monkeypatch, site):
-        self.now_s, self.sent, self.held = 1_800_000_003.0, [], {}
-        self.site = site
-        monkeypatch.setattr(time, "time", lambda: self.now_s)
-        monkeypatch.setattr(time, "sleep", self.sleep)
-        monkeypatch.setattr(socket.socket, "sendto", lambda _, *what: self.sent.append((self.now_s, *what)))
-
-    def sleep(self, seconds):
-        until_s = self.now_s + max(seconds, 1e-6)
-        if (window := TIMING.window_at(self.now_s)) < TIMING.window_at(until_s):
-            gateways = self.site.plans[0].city.gateway_ids
-            self.held[window] = {g for g in gateways if control.is_held(self.site.gateway_data_dir(g))}
-        self.now_s = until_s
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -1,11 +1,11 @@
 import signal
 import subprocess
 import sys
-import time
 
 import psutil
 import pytest
 
+from tests.live.waiting import eventually, gone
 from vicinal.live.supervisor import Job, Supervisor
 
 PARENT = """
@@ -23,24 +23,6 @@ supervisor.signal(["paused"], signal.SIGSTOP)
 print(flush=True)
 time.sleep(60)
 """
-
-
-def eventually(condition, timeout_s=30):
-    deadline_s = time.monotonic() + timeout_s
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.05)
-    return result
-
-
-def gone(processes):
-    def ended(process):
-        try:
-            return process.status() == psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return True
-
-    return all(map(ended, processes))
 
 
 @pytest.fixture

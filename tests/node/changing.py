@@ -272,3 +272,12 @@ class ChangingTier(Tier):
         for task in others:
             task.cancel()
         await asyncio.gather(*others, return_exceptions=True)
+
+
+def holders(tier, asked):
+    with tier.client(asked) as client:
+        return {node for cell in client.get("/v1/cells")["cells"] for node in cell["replicas"]}
+
+
+def links(tier):
+    return {link.name for gateway in tier.gateways.values() for link in gateway._file.links}

@@ -4,22 +4,13 @@ import shutil
 
 import pytest
 
-from tests.node.changing import exact_throughout, now
+from tests.node.changing import exact_throughout, holders, links, now
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.core.timing import time_text
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
-
-
-def holders(tier, asked):
-    with tier.client(asked) as client:
-        return {node for cell in client.get("/v1/cells")["cells"] for node in cell["replicas"]}
-
-
-def links(tier):
-    return {link.name for gateway in tier.gateways.values() for link in gateway._file.links}
 
 
 def test_a_spare_replaces_a_dead_node_which_comes_back_as_the_spare(make_tier):

@@ -12,10 +12,10 @@ import msgspec
 import pytest
 
 from tests.admin.editing import decide
+from tests.gateway.mutants import ODD, mutants
 from tests.gateway.street import make_readings
-from tests.gateway.test_parsers import ODD, mutants
 from tests.node.changing import city_of, rows_of
-from tests.node.test_upkeep import Lone
+from tests.node.lone import Lone
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import Batch, Outcome, Receipt, decode_report

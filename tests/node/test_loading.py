@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.node.test_workers import run_virtual
+from tests.node.virtual import run_virtual
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing

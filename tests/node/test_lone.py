@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tests.node.changing import exact_throughout, now
-from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, problems
+from tests.node.rejoining import check_it_counts_again, grow, lose_disk, problems
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.gateway import control

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.admin.test_scheduling import decide
+from tests.admin.deciding import decide
 from tests.node.members import member_of
 from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop

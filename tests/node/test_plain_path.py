@@ -13,10 +13,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import decide
-from tests.alerts.test_live import get
+from tests.alerts.asking import get
+from tests.gateway.mutants import ODD, mutants
 from tests.gateway.street import make_readings
-from tests.gateway.test_parsers import ODD, mutants
-from tests.node import test_upkeep
+from tests.node import lone
 from tests.node.changing import city_of, rows_of
 from tests.node.tier import Tier
 from vicinal.aio import monotonic_s
@@ -63,8 +63,8 @@ class Bench:
 
     def __init__(self, path, monkeypatch):
         tier = partial(Tier, gateways=24, timing=Timing(2, 1), sensors_max=400)
-        monkeypatch.setattr(test_upkeep, "Tier", tier)
-        self.lone, self._monkeypatch = test_upkeep.Lone(path, monkeypatch), monkeypatch
+        monkeypatch.setattr(lone, "Tier", tier)
+        self.lone, self._monkeypatch = lone.Lone(path, monkeypatch), monkeypatch
         site = self.lone.site
         self.files = [GatewayFile.load(site.path, name) for name in site.newest.city.gateway_ids]
         self.failing = set()

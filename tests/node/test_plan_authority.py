@@ -9,8 +9,7 @@ import pytest
 
 from tests.node.changing import exact_throughout, now
 from tests.node.members import member_of
-from tests.node.test_rejoin import problems
-from tests.node.test_strangers import bundled, n2_calls_n1
+from tests.node.rejoining import bundled, n2_calls_n1, problems
 from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
 from vicinal.core.errors import InputError, Unavailable

@@ -5,10 +5,9 @@ from contextlib import suppress
 
 import pytest
 
+from tests.archive.asking import record
 from tests.archive.past import configure, sql
-from tests.archive.test_live import record
-from tests.node.changing import exact_throughout, history, now
-from tests.node.test_healing import holders, links
+from tests.node.changing import exact_throughout, history, holders, links, now
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
 from vicinal.client import Client

@@ -3,24 +3,17 @@
 import shutil
 import signal
 import time
-from contextlib import suppress
 
 import pytest
 
-from tests.node.changing import exact_throughout, now, sleep_until
+from tests.node.changing import now, sleep_until
+from tests.node.rejoining import check_it_counts_again, grow, lose_disk, problems
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
-from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
-
-
-def problems(tier, name):
-    with suppress(VicinalError), tier.client(name) as client:
-        return " ".join(client.status()["problems"])
-    return "no answer"
 
 
 def replace_certificate(tier, name):
@@ -29,44 +22,6 @@ def replace_certificate(tier, name):
     shutil.move(tier.root / name, tier.root / f"{name}-revoked")
     tier.start(name)
     tier.ready()
-
-
-def lose_disk(tier, name):
-    tier.kill(name)
-    shutil.rmtree(tier.data(name))
-    tier.start(name)
-
-
-def grow(tier):
-    """Returns the first window of the three nodes, once they have published it."""
-    arguments = [part for address in loopback_addresses(2) for part in ("--add-node", address)]
-    tier.apply(None, *arguments, code=2)
-    tier.start("n2", "n3")
-    tier.ready()
-    tier.apply(None, *arguments)
-    switch = tier.site.plans[1].first_window
-    exact_throughout(tier.client("n3"), next(iter(tier.rows)), switch, switch + 3)
-    return switch
-
-
-def check_it_counts_again(tier, first):
-    """Call it after n1 has lost its disk."""
-    tier.ready()
-    tier.check_each_window_has_one_plan(first, now())
-    if tier.site.plans[0].cells[0].replicas == ("n1",):
-        until(lambda: "the bundle of n1 is from before the site grew" in problems(tier, "n1"))
-        shutil.copytree(tier.site.path / "plans", tier.root / "n1" / "plans", dirs_exist_ok=True)
-
-    def settled():
-        """The history that a first node had alone went with its disk, and a gateway may have shown that."""
-        with suppress(VicinalError), tier.client("n1") as client:
-            lone = tier.site.cell("p1-c1").replicas == ("n1",)
-            return all(lone and "p1-c1: data may be lost" in each for each in client.status()["problems"])
-
-    until(settled)
-    tier.ready()  # Before it had the plan, n1 could be ready in its old cell alone.
-    tier.kill("n2")
-    exact_throughout(tier.client("n1"), next(iter(tier.rows)), first, now() + 3)
 
 
 def test_a_node_rejoins_peers_whose_certificates_are_all_new(make_tier):

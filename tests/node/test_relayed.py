@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from tests.admin.editing import decide
-from tests.gateway.test_parsers import ROSTER
-from tests.publisher.test_parts import VALUES, WINDOW, reports_of
+from tests.gateway.mutants import ROSTER
+from tests.publisher.samples import VALUES, WINDOW, reports_of
 from vicinal.admin.dating import empty_edit
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.report import FORMAT, decode_report, without_parts

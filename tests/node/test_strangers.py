@@ -2,38 +2,29 @@
 
 import asyncio
 import json
-from contextlib import asynccontextmanager
 
 import pytest
 from msgspec.structs import replace
 
-from tests.node.members import member_of
+from tests.node.rejoining import bundled, n2_calls_n1
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, Stranger
-from vicinal.node.rpc.listener import STRANGER_BYTES_MAX, Link
-from vicinal.node.rpc.peers import SITE, Mesh
-from vicinal.replication.clock import AgreedClock
-from vicinal.replication.messages import Done, Hello
+from vicinal.node.rpc.listener import STRANGER_BYTES_MAX
+from vicinal.node.rpc.peers import Mesh
+from vicinal.replication.messages import Hello
 from vicinal.replication.reconfiguration.messages import AskAcceptor, AskPlan, Fence
 from vicinal.site.auth import credentials, tls
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role
-from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.provisioning.create import create_site
-from vicinal.site.site import Site
 
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(access_module, "RELOAD_S", 0.0)
     return create_site(tmp_path / "site", grid_city(4))
-
-
-def bundled(site, node, label=""):
-    bundle(site, Role.NODE, node, path := site.path.parent / f"{node}{label}")
-    return Site.open(path)
 
 
 def grants_of(site):
@@ -46,27 +37,6 @@ def altered(data, **fields):
 
 def unsigned(data):
     return altered(data, format=1, signature="")
-
-
-@asynccontextmanager
-async def n2_calls_n1(callee, caller):
-    """Yields the call, n1's credentials, and the requests that reached n1 as a peer's."""
-    background, data, reached = Background(), callee.path / "data", []
-    access = Access(callee.path, data)
-    member = member_of(callee, "n1", data, AgreedClock(float), access, background=background)
-
-    async def from_peer(routed):
-        reached.append(routed.request)
-        return Done()
-
-    server = Link(access, None, member, from_peer).listen(callee, "n1", "127.0.0.1")
-    mesh = Mesh(caller, "n2", Access(caller.path), background)
-    try:
-        yield lambda request, cell=SITE: mesh.call("n1", cell, request, 30), access, reached
-    finally:
-        mesh.close()
-        server.close()
-        await background.stop()
 
 
 def test_a_newer_certificate_brings_the_credentials_that_admit_it(site):

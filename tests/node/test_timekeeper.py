@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from tests.site.cities import grid_city
-from tests.storage.test_disk import use
+from tests.storage.using import use
 from vicinal.admin.clocks import header_of
 from vicinal.core.settings.configuration import TimeEntry
 from vicinal.core.timing import FOREVER, time_text

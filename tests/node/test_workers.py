@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from tests.node.tier import TIMING, Tier
-from verification.simulation.loop import VirtualLoop
+from tests.node.virtual import run_virtual
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import replica_config
@@ -23,11 +23,6 @@ from vicinal.replication.messages import Heartbeat
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_configuration
 from vicinal.site.site import Site
-
-
-def run_virtual(story):
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        return runner.run(story)
 
 
 def recut(path, first_window, gateways=8):

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from tests.live.test_supervisor import gone
+from tests.live.waiting import gone
 from vicinal.core.reports.report import Batch, Outcome, Receipt
 from vicinal.core.sensors.groups import pole_gateways
 from vicinal.core.timing import Timing

@@ -2,6 +2,7 @@ import pytest
 
 from tests.api.rig import Rig
 from tests.outages.grid import Town, grid_city
+from tests.outages.hubbed import hubbed_town  # noqa: F401
 from tests.web.town import Clock
 
 

@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import aiohttp
 from msgspec.structs import replace
 
+from tests.alerts.receivers import Hook
 from tests.alerts.site import NOW_S
-from tests.alerts.test_delivery import Hook
 from vicinal.alerts.notify.context import Intervals, OutageList, OutageNews, SenderContext
 from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
 from vicinal.alerts.notify.progress import SILENCE, Progress

@@ -5,60 +5,24 @@ from types import SimpleNamespace
 
 import duckdb
 import numpy as np
-import pytest
 
-from tests.api.rig import START_S, Rig
-from tests.outages.grid import Town, grid_city
-from tests.web.town import Clock
+from tests.api.rig import START_S
+from tests.outages.hubbed import (
+    groups_in,
+)
 from vicinal.api.routes import latest
 from vicinal.archive.sql.lists import sensors_source
 from vicinal.client.display import display
 from vicinal.client.survey import survey
-from vicinal.core.sensors.city import City
-from vicinal.core.sensors.grouping import grouped
-from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import Timing, time_text
 from vicinal.replay.run import Replay
 from vicinal.results.block import View
 from vicinal.results.index import Index
 from vicinal.synth.country import Country, Network
 
-HUBS = ["127.0.0.1:1001", "127.0.0.1:1002"]
 
-
-def mixed_city():
-    """Two districts with gateways, and devices of two kinds in those and in three more, far apart."""
-    poles, chance = grid_city(4), np.random.default_rng(0)
-    districts = np.repeat(["west", "east", "moor", "isle", "cape"], [38, 38, 90, 20, 20])
-    lat = np.repeat([50.0, 50.0, 50.1, 52.0, 48.0], [38, 38, 90, 20, 20]) + 0.01 * chance.random(206)
-    lon = 5 + 0.006 * (chance.random(206) + (districts == "east"))
-    return grouped(
-        City.from_columns(
-            [*poles.sensor_ids, *[f"dev{n}" for n in range(206)] * 2],
-            [*(poles.gateway_ids[at] for at in poles.gateway), *[""] * 412],
-            [*(poles.district_ids[at] for at in poles.district), *districts.tolist() * 2],
-            np.concatenate([poles.kind, np.repeat([0, 1], 206)]),
-            np.concatenate([poles.lat, lat, lat]),
-            np.concatenate([poles.lon, lon, lon]),
-        )
-    )
-
-
-def groups_in(rig, *districts):
-    city = rig.site.newest.city
-    chosen = np.isin(city.district, [city.district_index[name] for name in districts or city.district_ids])
-    return [name for at in np.unique(city.gateway[chosen]) if is_group(name := city.gateway_ids[at])]
-
-
-@pytest.fixture
-def town(tmp_path, monkeypatch):
-    clock = Clock(monkeypatch)
-    with Rig(tmp_path / "site", city=mixed_city(), hubs=HUBS, sensors_max=200) as rig:
-        assert len(rig.site.newest.cells) == 3
-        yield Town(rig, clock)
-
-
-def test_silent_devices_are_counted_by_district_apart_from_the_gateways_among_them(town):
+def test_silent_devices_are_counted_by_district_apart_from_the_gateways_among_them(hubbed_town):
+    town = hubbed_town
     rig = town.rig
     town.publish(2)
     town.publish(5, silent=["g00", "g01"], deaf=groups_in(rig, "west"))
@@ -72,7 +36,8 @@ def test_silent_devices_are_counted_by_district_apart_from_the_gateways_among_th
     assert past["summary"].startswith("The outage of 38 devices in west is over.")
 
 
-def test_if_no_hub_reports_there_is_one_outage_which_says_so(town):
+def test_if_no_hub_reports_there_is_one_outage_which_says_so(hubbed_town):
+    town = hubbed_town
     rig = town.rig
     town.publish(2)
     town.publish(5, silent=groups_in(rig))
@@ -90,7 +55,8 @@ def test_if_no_hub_reports_there_is_one_outage_which_says_so(town):
     assert rig.get(f"/v1/outages/{outage['id']}")["summary"].endswith("No hub reported.")
 
 
-def test_no_reader_sees_the_name_of_a_group(town):
+def test_no_reader_sees_the_name_of_a_group(hubbed_town):
+    town = hubbed_town
     rig, client = town.rig, town.rig.client()
     town.publish(2)
     town.publish(5, silent=["g00", *groups_in(rig, "west", "isle")], faulty=["dev100"])

@@ -6,38 +6,15 @@ import pytest
 from tests.admin.editing import write
 from tests.api.rig import Rig, W
 from tests.outages.grid import Cell, Town, grid_city
-from tests.replay.test_commands import vicinal
+from tests.outages.lists import ADDRESS, contents_of, write_list
+from tests.replay.running import vicinal
 from tests.web.town import Clock
 from vicinal.admin.changes import Request, work_out
 from vicinal.core.errors import InputError
-from vicinal.core.quantities.kinds import DEFAULT_KINDS
-from vicinal.recording.list_columns import COLUMNS, ListFormat
-from vicinal.recording.sensors import read_sensor_list
-from vicinal.recording.tables.table import write_rows
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.web.search import matches_then
-
-ADDRESS = '=1+1 <img src=x onerror="x">, Café Street'
-KEPT = ("Feeder", "address", "status")
-
-
-def write_list(path, feeder="F"):
-    """Each column of gateways has a feeder. Only one sensor of a gateway gives its address."""
-    city, rows = grid_city(), []
-    for at, name in enumerate(city.sensor_ids):
-        gateway, district = city.gateway_ids[city.gateway[at]], city.district_ids[city.district[at]]
-        own = DEFAULT_KINDS[city.kind[at]].name, city.lat[at], city.lon[at]
-        labels = feeder + name[1], f"{ADDRESS} {name[1:3]}" * (name[3] == "0"), name[3], "secret"
-        rows.append((name, gateway, district, *own, *labels))
-    write_rows(path, (*COLUMNS, *KEPT, "key"), rows)
-    return path
-
-
-def contents_of(path, labels=KEPT):
-    listed = read_sensor_list(path, form=ListFormat(labels=labels))
-    return Contents(listed.city, labels=listed.labels)
 
 
 @pytest.fixture

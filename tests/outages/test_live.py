@@ -7,8 +7,8 @@ from datetime import datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
+from tests.alerts.receivers import Hook
 from tests.alerts.senders import until
-from tests.alerts.test_delivery import Hook
 from vicinal.client import Client, NotPublished, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare

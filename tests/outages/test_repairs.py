@@ -9,7 +9,7 @@ from benchmarks.outages.order import run
 from tests.outages.grid import Cell, grid_city, whole
 from tests.publisher.town import WINDOW
 from tests.replay.recordings import START_S, TIMING, make_source
-from tests.replay.test_commands import vicinal
+from tests.replay.running import vicinal
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.recording.writer import write_recording

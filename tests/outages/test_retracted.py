@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.alerts import test_retracted
+from tests.alerts import retracting
 from tests.alerts.site import Reads
 from tests.alerts.town import Disk
 from vicinal.core.timing import FOREVER
@@ -17,7 +17,7 @@ SILENT = {"mean": 35, "sd": 5, "observed": 0}
 """North's gateways, and its rule has no verdict."""
 
 
-class Town(test_retracted.Town):
+class Town(retracting.Town):
     def __init__(self, path):
         super().__init__(path)
         self.restart()

@@ -6,9 +6,9 @@ import pytest
 from benchmarks.accuracy.cases import Case
 from benchmarks.outages.whatif import run
 from tests.api.rig import Rig, W
-from tests.outages.test_labels import contents_of, write_list
+from tests.outages.lists import contents_of, write_list
 from tests.publisher.town import make_readings, reports
-from tests.replay.test_commands import vicinal
+from tests.replay.running import vicinal
 from vicinal.outages.repairs import CellWindow, order_of_repair
 from vicinal.publisher.publisher import Publisher
 from vicinal.publisher.whatif import had_they_died

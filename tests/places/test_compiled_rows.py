@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
-from tests.places.test_interpolator import heard
-from tests.test_native import needs_extension
+from tests.native import needs_extension
+from tests.places.hearing import heard
 from vicinal import native
 from vicinal.core.bounds.estimates import Reason
 from vicinal.core.bounds.spread import NORMAL_CURVE

@@ -6,23 +6,18 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
+from tests.places.hearing import heard
 from vicinal.core.bounds.estimates import Reason
 from vicinal.core.bounds.spread import NORMAL_CURVE
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.sensors.places import geocentric_m
 from vicinal.core.settings.layout import Layout
 from vicinal.places.interpolator import Interpolator
-from vicinal.results.block import APART, NO_SUSPECTS, SensorRows, Suspects
+from vicinal.results.block import APART, NO_SUSPECTS, Suspects
 from vicinal.results.table import ResultStatus, place_values
 
 TOWN = town(kind=Kind.PM25)
 VALUES = weather(TOWN, 1)[0]
-
-
-def heard(values):
-    rows = SensorRows.unknown(len(values), Reason.KNOWN)
-    rows.mean[:], rows.count[:] = values, 10
-    return rows
 
 
 def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS, shown_only=False):

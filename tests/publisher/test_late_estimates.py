@@ -3,21 +3,12 @@
 import numpy as np
 import pytest
 
+from tests.publisher.samples import in_view
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
 from tests.publisher.town import seen_by_reader as shown
 from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.results import codec
 from vicinal.results.block import View
-from vicinal.results.table import district_values, sensor_values
-
-
-def in_view(layout, built, view):
-    block = codec.decode(*built)
-    parts = (
-        sensor_values(layout, block.view(view), 0.9, likely=True),
-        district_values(layout, block.summary.view(view), 0.9, likely=True),
-    )
-    return np.hstack([[x.version, x.reason, x.mean, x.lo, x.hi, x.likely_lo, x.likely_hi] for x in parts])
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -8,38 +8,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.gateway.street import make_file, make_readings, unpack
-from tests.gateway.test_parsers import ROSTER, make_publisher
+from tests.gateway.mutants import ROSTER, make_publisher
+from tests.gateway.street import unpack
+from tests.publisher.samples import VALUES, WINDOW, reports_of
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.report import decode_report, without_parts
 from vicinal.core.reports.translation import translated
 from vicinal.core.sensors.roster import Roster
-from vicinal.gateway import datagram
-from vicinal.gateway.core import GatewayCore
-from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.results import codec
-
-WINDOW = 180_000_000
-VALUES = make_readings(ROSTER, 10) + np.repeat([20, 0], [4, 6])
-
-
-def reports_of(folder, *rounds, roster=ROSTER):
-    """One spool's reports, after it has been given each round of seconds."""
-    now_s, notices = 10 * WINDOW + 60, Notices("g")
-    core = GatewayCore(make_file(roster), Spool(folder, notices), notices, now_s)
-    core.spool.trust(core.clock.origin)
-    for seconds in rounds:
-        for second in seconds:
-            core.hear(
-                datagram.encode(
-                    ROSTER.sensors, 10 * WINDOW + second + 0.4, VALUES[:, int(second)] + second % 1
-                ),
-                now_s,
-            )
-        core.filing.flush(now_s)
-    return [entry.report for entry in read_spool(folder) if unpack(entry.report, roster)]
 
 
 def built(publisher, *batches):

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.publisher.test_late_estimates import in_view
+from tests.publisher.samples import in_view
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
 from vicinal.results.block import View
 from vicinal.results.versions import raised

@@ -6,6 +6,7 @@ from itertools import permutations
 import numpy as np
 import pytest
 
+from tests.publisher.samples import random_reports
 from tests.publisher.town import (
     LEVELS,
     WINDOW,
@@ -23,19 +24,6 @@ from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.results import codec
 
 Z = normal_half_width(0.95)
-
-
-def random_reports(layout, readings, rng):
-    """Pairs of a report and the count of each sensor in it. Some gateways send several, and some none."""
-    made = []
-    for gateway, members in enumerate(layout.city.members):
-        for _ in range(rng.integers(4)):
-            held = readings.copy()
-            held[rng.random(held.shape) < rng.choice([0, 0, 0.05, 0.5])] = np.nan
-            held[rng.random(len(held)) < rng.choice([0, 0.4])] = np.nan
-            if body := report(layout, gateway, held):
-                made.append((body, {int(s): int(np.isfinite(held[s]).sum()) for s in members}))
-    return made
 
 
 def twin(layout, readings, counts):

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.publisher.test_revision import random_reports
+from tests.publisher.samples import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
 from vicinal.archive.tables.tallies import summed
 from vicinal.core.bounds.estimates import Reason

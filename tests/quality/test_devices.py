@@ -8,7 +8,7 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import DARK, START_S, Rig
-from tests.api.test_recuts import WITHOUT_S9
+from tests.api.samples import WITHOUT_S9
 from tests.archive.past import vicinal
 from tests.quality.town import CHEAP, HYGROMETERS, SENSORS, Town
 from vicinal.core.timing import Timing

@@ -3,7 +3,7 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.site.test_sensor_file import rows_of
+from tests.site.cities import rows_of
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.sensors.packed_ids import PackedIds
 from vicinal.core.settings.configuration import District

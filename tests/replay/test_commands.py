@@ -1,6 +1,4 @@
 import json
-import subprocess
-import sys
 
 import pyarrow as pa
 import pyarrow.csv
@@ -9,13 +7,9 @@ import pytest
 
 from tests.recording.folders import write
 from tests.replay.recordings import START_S, TIMING, make_source
+from tests.replay.running import vicinal
 from vicinal.recording.periods import Outage
 from vicinal.recording.writer import write_recording
-
-
-def vicinal(*arguments):
-    command = [sys.executable, "-m", "vicinal", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
 @pytest.fixture(scope="module")

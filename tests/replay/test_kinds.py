@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from tests.replay.test_commands import vicinal
+from tests.replay.running import vicinal
 
 START_S, SECONDS = 1_750_068_000, 900
 LEVELS = {"humidity": 60, "no2": 30, "noise": 55, "vibration": 80}

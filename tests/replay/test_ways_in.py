@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.gateway.payloads import NOW, Taker
 from tests.gateway.street import make_file
-from tests.gateway.test_payloads import NOW, Taker
 from tests.recording.importing import run
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import DEFAULT_KINDS

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 import pytest
 
-from tests.replication.test_recovery import count_builds, newest_is_recent, play, tell_the_time
+from tests.replication.playing import count_builds, newest_is_recent, play, tell_the_time
 from verification.simulation.disk import FakeStore, Platter
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import TIMING, Host, World, true_s

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.replication.test_clock import DAY_S, Node
+from tests.replication.timekeeping import DAY_S, Node
 from verification.simulation import clocks
 from verification.simulation.clients import on
 from verification.simulation.world import Host, true_s

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.replication.test_recovery import tell_the_time
+from tests.replication.playing import tell_the_time
 from verification.simulation import clients
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import World, true_s

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.replication.test_recovery import count_builds, miss_windows, play
-from tests.replication.test_silence import Fleet
+from tests.replication.fleet import Fleet
+from tests.replication.playing import count_builds, miss_windows, play, send_backlog
 from verification.simulation import clients
 from verification.simulation.clients import named
 from verification.simulation.world import TIMING, true_s
@@ -18,18 +18,6 @@ class CrowdedFleet(Fleet):
 
     def crowded(self):
         return True
-
-
-async def send_backlog(world, host, name, windows):
-    """As a gateway does: it keeps its reports for one or two of the pauses that it is told."""
-    await asyncio.sleep(world.random.uniform(0, 2))
-    while pause_s := host.replica.backlog_pause_s():
-        await asyncio.sleep(pause_s * world.random.uniform(1, 2))
-    reports = [StoredReport.of(window, f"{name} {window}".encode()) for window in windows]
-    await clients.on(
-        host, lambda replica: outcome(replica.take(named([(report, name) for report in reports])))
-    )
-    return reports
 
 
 @pytest.mark.parametrize("seed", range(6))

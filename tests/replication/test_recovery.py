@@ -1,12 +1,12 @@
 """The simulation's three replicas, in stories that its random schedules do not tell."""
 
 import asyncio
-from collections import Counter
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from tests.replication.playing import count_builds, miss_windows, newest_is_recent, play, tell_the_time
 from verification.simulation import clients
 from verification.simulation.clients import named
 from verification.simulation.disk import Platter
@@ -21,30 +21,6 @@ from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 from vicinal.replication.timeline import Retraction
 
 MINUTE_S, HOUR_S = 60.0, 3600.0
-
-
-def play(story, seed=0):
-    async def main():
-        world = World(seed)
-        for host in world.hosts.values():
-            host.boot()
-        await asyncio.sleep(10)
-        await story(world, *world.hosts.values())
-        assert world.judge.violations == []
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        runner.run(main())
-
-
-async def tell_the_time(world, error_s=0.0, jumped_s=0.0):
-    while True:
-        for host in world.hosts.values():
-            host.clock.hear_gateway("g", true_s() + error_s, monotonic_s(), jumped_s=jumped_s)
-        await asyncio.sleep(1)
-
-
-def newest_is_recent(host):
-    return max(host.platter.values, default=0) >= TIMING.window_at(true_s()) - 2
 
 
 @pytest.mark.parametrize("ahead_s", [40.0, HOUR_S, 40 * 24 * HOUR_S])
@@ -140,30 +116,6 @@ def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows(jump
         assert restarted.replica.voting.first > booted
 
     play(story)
-
-
-def count_builds(world, build_s):
-    """{window: how often it was built}"""
-    builds = Counter()
-    for host in world.hosts.values():
-
-        async def build(window, previous, reports, quick=host.build):
-            builds[window] += 1
-            await asyncio.sleep(build_s)
-            return await quick(window, previous, reports)
-
-        host.build = build
-    return builds
-
-
-async def miss_windows(world, count):
-    for host in world.hosts.values():
-        host.crash()
-    first = TIMING.window_at(true_s())
-    await asyncio.sleep(count * TIMING.window_s)
-    for host in world.hosts.values():
-        host.boot()
-    return range(first, first + count)
 
 
 @pytest.mark.parametrize("seed", range(2))

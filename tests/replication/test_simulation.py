@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.replication.test_recovery import play, tell_the_time
+from tests.replication.playing import play, tell_the_time
 from verification.simulation import clients
 from verification.simulation.disk import Platter
 from verification.simulation.mutants import MUTANTS

@@ -5,31 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.replication.test_recovery import play
-from verification.simulation import clients
-from verification.simulation.clients import named
+from tests.replication.playing import deliver, play
 from verification.simulation.world import TIMING, true_s
-from vicinal.aio import monotonic_s, outcome
-from vicinal.core.errors import Unavailable
+from vicinal.aio import monotonic_s
 from vicinal.replication.store import Claim, StoredReport, digest_of
 
 GATEWAYS = [f"g{number}" for number in range(12)]
-
-
-async def deliver(world, hosts, name, report, hedge_s):
-    """As a gateway does: it asks the next replica whenever one has not answered in time."""
-
-    async def post(replica, host):
-        host.clock.hear_gateway(name, true_s(), monotonic_s())
-        await outcome(replica.take(named([(report, name)])))
-
-    while True:
-        for host in hosts:
-            attempt = world.tasks.attempt(clients.on(host, lambda replica, host=host: post(replica, host)))
-            await asyncio.wait([attempt], timeout=hedge_s)
-            if attempt.done() and not isinstance(attempt.exception(), Unavailable):
-                return
-        await asyncio.sleep(world.random.uniform(0.1, 2))
 
 
 class City:

@@ -7,10 +7,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from tests.replication.test_overload import send_backlog
-from tests.replication.test_recovery import play
-from tests.replication.test_silence import Fleet
-from tests.replication.test_slow_replicas import deliver
+from tests.replication.fleet import Fleet
+from tests.replication.playing import deliver, play, send_backlog
 from verification.simulation.clients import named
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s, outcome

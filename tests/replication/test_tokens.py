@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.replication.test_recovery import play, tell_the_time
+from tests.replication.playing import play, tell_the_time
 from verification.simulation import clients
 from verification.simulation.clients import named
 from verification.simulation.schedule import run

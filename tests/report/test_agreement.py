@@ -15,8 +15,8 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig
+from tests.archive.asking import keyed
 from tests.archive.past import configure, jobs_of, sql
-from tests.archive.test_answers import keyed
 from tests.publisher.town import make_publisher, reports
 from vicinal.archive.archive import cells_of
 from vicinal.archive.progress import Progress

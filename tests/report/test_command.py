@@ -1,6 +1,5 @@
 """`vicinal report` against read services: what it measures, what it writes, and what it refuses."""
 
-import csv
 from html.parser import HTMLParser
 
 import numpy as np
@@ -8,22 +7,12 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import DARK, ODD_IDS, START_S, Rig, small_city
-from tests.api.test_recuts import WITHOUT_S9
+from tests.api.samples import WITHOUT_S9
 from tests.archive.past import vicinal
+from tests.report.running import report
 from vicinal.core.sensors.places import Places
 from vicinal.core.timing import Timing
 from vicinal.site.plan import Contents
-
-
-def report(rig, out, hours, *options):
-    """Each file's rows."""
-    period = "--from", START_S, "--to", START_S + hours * 3600
-    done = vicinal("report", rig.site.path, *period, "--out", out, *options)
-    assert done.returncode == 0 and not done.stderr, done.stderr
-    return {
-        path.stem: list(csv.DictReader(path.read_text(encoding="utf-8-sig").splitlines(keepends=True)))
-        for path in out.glob("*.csv")
-    }
 
 
 def numbers(rows, name, kind, *columns):

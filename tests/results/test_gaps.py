@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.results.test_rollup import LAYOUT, PM25, TEMPERATURE, rows
+from tests.results.rows import LAYOUT, PM25, TEMPERATURE, rows
 from vicinal.archive.tables import layouts
 from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.results.extremes import extreme_hour

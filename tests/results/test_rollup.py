@@ -4,31 +4,15 @@ import numpy as np
 import pytest
 
 from tests.alerts.town import town
+from tests.results.rows import LAYOUT, NOISE, PM25, TEMPERATURE, rows
 from vicinal.core.bounds.spread import CONFIDENCES, NORMAL_CURVE
 from vicinal.core.errors import Damaged
 from vicinal.core.quantities.channels import limits_of
 from vicinal.core.quantities.kinds import LEQ
 from vicinal.results import exact
-from vicinal.results.block import DistrictRows, SensorRows
+from vicinal.results.block import SensorRows
 from vicinal.results.rollup import VERSION_BASE, Samples, Tally
 from vicinal.results.rollup_aqi import aqi, nowcast
-
-LAYOUT = town(("north",))
-TEMPERATURE, PM25, NOISE = range(3)
-
-
-def rows(layout, mean=20.0, sd=0.0, observed=1.0, version=1, fleeting=0.0):
-    """Every district row of a window, alike."""
-    each = np.ones(len(layout.total_size), int)
-    return DistrictRows(
-        mean=each * mean,
-        count=(observed * layout.total_size * layout.timing.readings).astype(int),
-        reason=2 * each * np.isnan(mean),
-        suspect=each == 0,
-        version=each * version,
-        offsets=each[:, None, None] * sd * NORMAL_CURVE,
-        fleeting_sd=each * float(fleeting),
-    )
 
 
 def rolled(windows, span=None):

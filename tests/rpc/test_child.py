@@ -8,7 +8,7 @@ import msgspec
 import psutil
 import pytest
 
-from tests.live.test_supervisor import gone
+from tests.live.waiting import gone
 from tests.node.tier import until
 from vicinal.rpc.child import child
 from vicinal.rpc.connection import RpcConnection

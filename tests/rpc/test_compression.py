@@ -7,7 +7,7 @@ import msgspec
 import pytest
 import zstandard
 
-from tests.rpc.test_connection import ANY, joined
+from tests.rpc.pairs import ANY, joined
 from vicinal.node.rpc.peers import may_compress
 from vicinal.rpc.compression import BYTES_MAX, compressed, expanded
 from vicinal.rpc.connection import RpcConnection

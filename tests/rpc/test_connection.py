@@ -5,16 +5,10 @@ import struct
 import msgspec
 import pytest
 
+from tests.rpc.pairs import ANY, joined
 from vicinal.core.errors import Unavailable
 from vicinal.rpc import connection
 from vicinal.rpc.connection import RpcConnection
-
-ANY = msgspec.msgpack.Decoder()
-
-
-async def joined(channel, sock):
-    await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=sock)
-    return channel
 
 
 def test_a_frame_over_the_limit_ends_the_connection_and_is_never_handled():

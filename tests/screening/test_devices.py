@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.hub.test_summary import report_of
+from tests.hub.world import report_of
 from tests.screening.town import Town
 from vicinal.alerts.state import Level, decode
 from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind

@@ -1,6 +1,6 @@
 from contextlib import closing
 
-from tests.node.test_publishers import CELL, START, Node
+from tests.node.publishing import CELL, START, Node
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.main import CellState
 from vicinal.results import codec

@@ -3,12 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.screening.town import Town, causes
-from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
+from tests.screening.town import KINDS, Town, causes
 from vicinal.core.timing import Timing
 from vicinal.results.block import Cause, View
-
-KINDS = DEFAULT_KINDS.changed({"co2": KindSettings(unit="ppm", range=(0, 10_000))})
 
 
 def screened(block):

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.screening.test_faults import KINDS
-from tests.screening.town import Town, causes
+from tests.screening.town import KINDS, Town, causes
 from vicinal.alerts.state import Level, decode
 from vicinal.core.settings.rules import Rule
 from vicinal.node.workers.publishers import Publishers

@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, KindSettings
 from vicinal.core.reports.report import FORMAT, Report
 from vicinal.core.sensors.city import City
 from vicinal.core.settings.layout import Layout
@@ -82,3 +82,6 @@ class Town:
 def causes(block):
     suspects = block.summary.suspects
     return dict(zip(suspects.row.tolist(), map(Cause, suspects.cause.tolist()), strict=True))
+
+
+KINDS = DEFAULT_KINDS.changed({"co2": KindSettings(unit="ppm", range=(0, 10_000))})

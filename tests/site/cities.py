@@ -7,6 +7,7 @@ import sys
 import numpy as np
 
 from tests import ports
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.sensors.city import City
 
 
@@ -57,3 +58,16 @@ def write_list(path, rows, gateways=True):
         "".join(",".join(map(str, row if gateways else (row[0], *row[2:]))) + "\n" for row in lines)
     )
     return path
+
+
+def city_of(rows):
+    ids, gateways, districts, kinds, lat, lon = zip(*rows, strict=True)
+    codes = np.array([kind if isinstance(kind, int) else DEFAULT_KINDS.named(kind).code for kind in kinds])
+    return City.from_columns(ids, gateways, districts, codes, np.array(lat), np.array(lon))
+
+
+def rows_of(city):
+    gateways = [city.gateway_ids[at] for at in city.gateway]
+    districts = [city.district_ids[at] for at in city.district]
+    assert (city.gateway_ids, city.district_ids) == (sorted(set(gateways)), sorted(set(districts)))
+    return list(zip(city.sensor_ids, gateways, districts, city.kind, city.lat, city.lon, strict=True))

@@ -9,11 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.site.cities import country, files_in, vicinal, write_list
+from tests.site.cities import city_of, country, files_in, vicinal, write_list
 from vicinal.core.errors import InputError
-from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.report import check_gateway_size
-from vicinal.core.sensors.city import City
 from vicinal.core.sensors.grouping import DEVICES_AT_FIRST, DEVICES_MAX, grouped
 from vicinal.core.sensors.groups import hub_sender, is_group
 from vicinal.recording.list_columns import ListFormat
@@ -28,12 +26,6 @@ from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 
 HUBS = "a.example:8443,b.example:8443"
-
-
-def city_of(rows):
-    ids, gateways, districts, kinds, lat, lon = zip(*rows, strict=True)
-    codes = np.array([kind if isinstance(kind, int) else DEFAULT_KINDS.named(kind).code for kind in kinds])
-    return City.from_columns(ids, gateways, districts, codes, np.array(lat), np.array(lon))
 
 
 def homes(city):

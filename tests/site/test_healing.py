@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed, settle
-from tests.admin.test_zones import make, zones_of_cells
+from tests.admin.zoned import make, zones_of_cells
 from vicinal.admin.apply import _check_heirs
 from vicinal.admin.dating import check_plan_begun
 from vicinal.admin.moves import awaited

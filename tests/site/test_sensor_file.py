@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 
 from tests.admin.editing import decide
 from tests.node.tier import until
+from tests.site.cities import rows_of
 from vicinal.core.errors import Damaged
 from vicinal.core.sensors.packed_ids import PackedIds
 from vicinal.recording.sensors import city_of
@@ -35,13 +36,6 @@ LISTS = st.dictionaries(
     st.tuples(st.sampled_from(GATEWAYS), st.sampled_from(DISTRICTS), DEGREES, DEGREES),
     min_size=1,
 )
-
-
-def rows_of(city):
-    gateways = [city.gateway_ids[at] for at in city.gateway]
-    districts = [city.district_ids[at] for at in city.district]
-    assert (city.gateway_ids, city.district_ids) == (sorted(set(gateways)), sorted(set(districts)))
-    return list(zip(city.sensor_ids, gateways, districts, city.kind, city.lat, city.lon, strict=True))
 
 
 def listed(sensors):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.admin.editing import decide
 from tests.site.cities import grid_city, vicinal
 from tests.storage.contract import BASE, value_of
-from tests.storage.test_disk import use
+from tests.storage.using import use
 from vicinal.core.errors import Damaged, InputError
 from vicinal.site import paths
 from vicinal.site.provisioning.create import create_site

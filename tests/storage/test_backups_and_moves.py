@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from tests.site.cities import grid_city
 from tests.storage.contract import BASE, value_of
-from tests.storage.test_disk import CELL, use
+from tests.storage.using import use
+from tests.storage.writer import CELL
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.plan import Contents, Step, pack_configuration, write_packed

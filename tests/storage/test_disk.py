@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from tests.site.cities import files_in, grid_city, vicinal
 from tests.storage.contract import BASE, report_of, value_of
+from tests.storage.using import use
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.pack import packed
@@ -60,17 +61,6 @@ def writer(folder):
         finally:
             process.kill()
             acknowledged.extend(int(line) for line in process.stdout if line.endswith(b"\n"))
-
-
-def use(folder, scenario):
-    async def main():
-        store = await SqliteStore.open(folder, CELL)
-        try:
-            return await scenario(store)
-        finally:
-            await store.close()
-
-    return asyncio.run(main())
 
 
 def assert_holds(folder, windows):

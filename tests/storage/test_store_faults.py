@@ -17,7 +17,7 @@ import pytest
 
 from tests.gateway.failing_disk import KINDS, FailingDisk
 from tests.storage.failing_sqlite import failing_sqlite
-from tests.storage.test_damage import CELL, REPORTS, VALUES, check, fill
+from tests.storage.filling import CELL, REPORTS, VALUES, check, fill
 from verification.simulation import clients
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import EPOCH_S, NAMES, TIMING, Host, World, true_s

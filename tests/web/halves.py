@@ -8,7 +8,7 @@ import numpy as np
 
 from tests.api.rig import Protocol, Rig
 from tests.outages.grid import Cell, Town
-from tests.outages.test_labels import contents_of, write_list
+from tests.outages.lists import contents_of, write_list
 from tests.publisher.town import KnownErrors
 from vicinal.core.errors import Unavailable
 from vicinal.core.settings.configuration import District

@@ -2,11 +2,12 @@
 
 from playwright.sync_api import expect
 
-from tests.outages.test_devices import groups_in, town  # noqa: F401
+from tests.outages.hubbed import groups_in, hubbed_town  # noqa: F401
 from tests.web.town import visit
 
 
-def test_an_outage_of_devices_and_a_device_are_shown_with_no_gateway(page, town):  # noqa: F811
+def test_an_outage_of_devices_and_a_device_are_shown_with_no_gateway(page, hubbed_town):  # noqa: F811
+    town = hubbed_town
     town.publish(2)
     town.publish(5, deaf=groups_in(town.rig, "west"))
     visit(page, town.rig)

@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W
-from tests.api.test_recuts import WITHOUT_S9
-from tests.outages.test_labels import ADDRESS
+from tests.api.samples import WITHOUT_S9
+from tests.outages.lists import ADDRESS
 from tests.web.halves import FEEDER, NAMES, SIZES, SPOT, lose
 from tests.web.town import Story, find, grid_city, visit
 from vicinal.core.timing import time_text

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.api.rig import DARK, ODD_IDS, REMOTE, Rig, W
-from tests.api.test_configurations import KINDS, RING, edited_city
+from tests.api.samples import KINDS, RING, edited_city
 from tests.web.town import Story, find, grid_city, pixels, visit
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator

@@ -5,7 +5,7 @@ import pytest
 
 from tests.admin.editing import decide
 from tests.api.rig import START_S, Rig, W, small_city
-from tests.client.test_whole_answers import PLACES, masts
+from tests.client.masts import PLACES, masts
 from tests.web.town import grid_city
 from vicinal.core.sensors.city import City
 from vicinal.core.settings.layout import Layout

@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 import pytest
 from playwright.sync_api import expect
 
-from tests.outages.test_labels import write_list
+from tests.outages.lists import write_list
 from tests.web.halves import halves
 from tests.web.town import find, visit
 

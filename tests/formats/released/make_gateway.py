@@ -16,7 +16,7 @@ import msgspec
 import pytest
 
 from tests.gateway.pole import START, Pole
-from tests.gateway.test_proof import drift_offline, live, settle
+from tests.gateway.proving import drift_offline, live, settle
 from vicinal.core.reports.report import Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.readings import Message

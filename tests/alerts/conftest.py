@@ -1,0 +1,3 @@
+"""Fixtures that several of these tests share."""
+
+from tests.alerts.returning import inbox  # noqa: F401
