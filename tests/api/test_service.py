@@ -263,7 +263,7 @@ def endless(catalog):
 def test_a_worker_ends_in_mid_job_when_its_parent_goes(town, tmp_path):
     parent = f"""
 import asyncio
-from tests.api.samples import endless
+from tests.api.test_service import endless
 from vicinal.api.workers import Worker
 asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
     with subprocess.Popen(

@@ -19,7 +19,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Header, write_configuration
 from vicinal.site.provisioning import create, port_allocation
 from vicinal.site.provisioning.create import create_site
-from vicinal.site.settings import read_settings, write_settings
+from vicinal.site.settings import Hub, Node, append_nodes, read_settings, write_settings
 from vicinal.site.site import Site
 
 HOSTS = ["a.invalid:8400", "b.invalid:8400", "c.invalid:8400"]
@@ -228,3 +228,18 @@ def test_a_district_too_large_for_a_cell_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr("vicinal.site.provisioning.create.CELL_SENSORS", 3)
     with pytest.raises(InputError, match=r"district '.+' has \d+ sensors.* one cell of 3; split it"):
         create_site(tmp_path, grid_city(), HOSTS, sensors_max=2)
+
+
+@pytest.mark.parametrize(
+    "written",
+    [
+        '[[nodes]]  # Mine.\nname = "n1"\nhost = "a"\nport = 1\nlink_port = 2\n\n[timing]\nwindow_s = 10',
+        '\ufeffnodes = [{name = "n1", host = "a", port = 1, link_port = 2}]  # Mine.\r\nhubs = []\r\n',
+    ],
+)
+def test_nodes_and_hubs_are_added_however_the_operator_wrote_the_list(tmp_path, written):
+    (tmp_path / "site.toml").write_bytes(written.encode())
+    append_nodes(tmp_path, [hub := Hub("h1", "a", 3, 4), node := Node("n2", "b", 1, 2)])
+    settings = read_settings(tmp_path)
+    assert (settings.nodes, settings.hubs) == ([Node("n1", "a", 1, 2), node], [hub])
+    assert "# Mine." in (tmp_path / "site.toml").read_text()

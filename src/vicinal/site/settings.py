@@ -1,7 +1,6 @@
 """The settings that an operator may edit, in `site.toml`."""
 
 import ipaddress
-import json
 import math
 import re
 from collections.abc import Sequence
@@ -20,6 +19,16 @@ from vicinal.site import paths
 from vicinal.site.files import check_format, write_atomic
 
 FORMAT = 1
+
+_ALWAYS_WRITTEN = "format", "reader_tls", "public_reads", "lateness_days", "simulated"
+_COMMENTS = {
+    "reader_tls": "Whether readers connect with TLS.",
+    "public_reads": "Whether they may read without a token.",
+    "lateness_days": "Older reports are refused.",
+    "simulated": "Whether the readings are made up.",
+    "timing": "Fixed for the life of the site.",
+    "ranges": "A reading outside its range counts as missing.",
+}
 
 _NODE_NAME = re.compile(r"[a-z]([a-z0-9-]{0,30}[a-z0-9])?")
 _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
@@ -181,46 +190,36 @@ def read_settings(site_path: Path) -> Settings:
 
 
 def write_settings(site_path: Path, settings: Settings) -> None:
-    retention = settings.retention_days
-    lines = [
-        f"format = {settings.format}",
-        f"reader_tls = {json.dumps(settings.reader_tls)}  # Whether readers connect with TLS.",
-        *(
-            f"{name} = {json.dumps(path, ensure_ascii=False)}"
-            for name in ("reader_certificate", "reader_key")
-            if (path := getattr(settings, name))
-        ),
-        f"public_reads = {json.dumps(settings.public_reads)}  # Whether they may read without a token.",
-        *["open_to_all = true"] * settings.open_to_all,
-        f"lateness_days = {settings.lateness_days}  # Older reports are refused.",
-        f"retention_days = {retention}"
-        if retention
-        else "# retention_days = 400  # Unset keeps all history.",
-        f"simulated = {json.dumps(settings.simulated)}  # Whether the readings are made up.",
-        "\n[timing]  # Fixed for the life of the site.",
-        f"window_s = {settings.timing.window_s}",
-        f"period_s = {settings.timing.period_s}",
-        "\n[ranges]  # A reading outside its range counts as missing.",
-        *(f"{name} = {list(each)}" for name, each in msgspec.structs.asdict(settings.ranges).items()),
-    ]
-    tables = {f"kinds.{name}": kind for name, kind in settings.kinds.items()}
-    for name, table in (tables | ({"archive": settings.archive} if settings.archive else {})).items():
-        lines.append(f"\n[{name}]")
-        given = msgspec.to_builtins(table).items()
-        lines += (f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in given)
-    lines += _node_lines([*settings.nodes, *settings.hubs])
-    write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, ""]).encode())
+    """Writes the usual settings even at their defaults, for the operator to edit."""
+    import tomlkit  # Gateways only read settings, and have no memory to spare.
+
+    values = {name: getattr(settings, name) for name in _ALWAYS_WRITTEN} | msgspec.to_builtins(settings)
+    tables = {
+        name: values.pop(name, None) for name in ("timing", "ranges", "kinds", "archive", "nodes", "hubs")
+    }
+    tables["timing"] = {"window_s": settings.timing.window_s, "period_s": settings.timing.period_s}
+    tables["ranges"] = msgspec.structs.asdict(settings.ranges)
+    document = tomlkit.document()
+    document.update(values)
+    if settings.retention_days is None:
+        document.add(tomlkit.comment("retention_days = 400  # Unset keeps all history."))
+    document.update({name: table for name, table in tables.items() if table})
+    for name, comment in _COMMENTS.items():
+        entry = document.item(name)
+        assert isinstance(entry, tomlkit.items.Item)
+        entry.comment(comment).trivia.comment_ws = "  "
+    write_atomic(site_path / paths.SETTINGS, document.as_string().encode())
 
 
 def append_nodes(site_path: Path, nodes: Sequence[Node]) -> None:
     """Adds nodes or hubs to `site.toml`, and keeps the rest of the file as the operator wrote it."""
+    import tomlkit
+
     path = site_path / paths.SETTINGS
-    write_atomic(path, path.read_bytes() + "\n".join([*_node_lines(nodes), ""]).encode())
-
-
-def _node_lines(nodes: Sequence[Node]) -> list[str]:
-    lines = []
+    document = tomlkit.parse(path.read_bytes().decode("utf-8-sig"))
     for node in nodes:
-        lines.append(f"\n[[{node.ROLE}s]]")
-        lines += (f"{key} = {json.dumps(value)}" for key, value in msgspec.structs.asdict(node).items())
-    return lines
+        entries = document.setdefault(f"{node.ROLE}s", tomlkit.aot())
+        entries.append(msgspec.structs.asdict(node))
+        if isinstance(entries, tomlkit.items.AoT):
+            entries[-1].trivia.indent = "\n"
+    write_atomic(path, document.as_string().encode())

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cryptography import x509
 
-from vicinal.site.files import version_of
+from vicinal.site.renewal import Renewed
 from vicinal.site.site import Site
 
 WARNING_S = 14 * 86_400
@@ -24,8 +24,7 @@ class CityCertificate:
         self._paths = [
             site.path / name for name in (settings.reader_certificate, settings.reader_key) if name
         ]
-        self._context: ssl.SSLContext | None = None
-        self._versions: list[tuple[int, int, int]] = []
+        self._renewed = Renewed(self._paths, lambda: _load(self._paths[0], self._paths[-1]))
         self._ends_s = float("inf")
         self._failure = ""
 
@@ -50,17 +49,16 @@ class CityCertificate:
         return [f"{self._paths[0]} expires in {left_s / 86_400:.0f} days"] if 0 <= left_s < WARNING_S else []
 
     def _current(self) -> ssl.SSLContext | None:
-        try:
-            if (versions := list(map(version_of, self._paths))) != self._versions:
-                self._context, self._ends_s = _load(self._paths[0], self._paths[-1])
-                self._versions = versions
-            self._failure = ""
-        except (OSError, ValueError) as error:
+        if not self._paths:
+            return None
+        context, self._ends_s = self._renewed.current() or (None, float("inf"))
+        failure = ""
+        if error := self._renewed.error:
             failure = f"cannot use reader_certificate {self._paths[0]}, so readers see another: {error}"
             if failure != self._failure:
                 log.error("%s", failure)
-            self._failure = failure
-        return self._context
+        self._failure = failure
+        return context
 
 
 def _load(chain: Path, key: Path) -> tuple[ssl.SSLContext, float]:

@@ -7,7 +7,7 @@ from typing import Any, Self
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.settings import MqttSettings
-from vicinal.site.files import version_of
+from vicinal.site.renewal import Renewed
 
 
 class RenewingContext(ssl.SSLContext):
@@ -22,11 +22,9 @@ class RenewingContext(ssl.SSLContext):
     def __init__(
         self, files: list[str | None], load: Callable[[], ssl.SSLContext], complain: Callable[[str], None]
     ) -> None:
-        self._paths, self._load, self._complain = [Path(each) for each in files if each], load, complain
-        try:
-            self._versions, self._context = list(map(version_of, self._paths)), load()
-        except OSError as error:
-            raise InputError(self._trouble(error)) from None
+        self._paths, self._complain = [Path(each) for each in files if each], complain
+        self._renewed = Renewed(self._paths, load)
+        self._current()
 
     def wrap_socket(self, *args: Any, **options: Any) -> ssl.SSLSocket:
         return self._current().wrap_socket(*args, **options)
@@ -35,15 +33,15 @@ class RenewingContext(ssl.SSLContext):
         return self._current().wrap_bio(*args, **options)
 
     def _current(self) -> ssl.SSLContext:
-        try:
-            if (versions := list(map(version_of, self._paths))) != self._versions:
-                self._versions, self._context = versions, self._load()
-        except OSError as error:
-            self._complain(f"{self._trouble(error)}; the old ones stay in use")
-        return self._context
+        context = self._renewed.current()
+        if context is None:
+            raise InputError(self._trouble())
+        if self._renewed.error:
+            self._complain(f"{self._trouble()}; the old ones stay in use")
+        return context
 
-    def _trouble(self, error: OSError) -> str:
-        return f"cannot load the certificates in {', '.join(map(str, self._paths))}: {error}"
+    def _trouble(self) -> str:
+        return f"cannot load the certificates in {', '.join(map(str, self._paths))}: {self._renewed.error}"
 
 
 def broker_context(settings: MqttSettings) -> ssl.SSLContext:
