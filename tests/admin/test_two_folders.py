@@ -41,3 +41,8 @@ def test_an_older_list_is_refused_and_the_exported_one_is_taken(tmp_path):
         assert "Sensors retired: 1 (own)" in site.run("apply", "--sensors", listed, "--overrule")
         listed.write_text(FIRST)
         assert "Sensors retired: 1 (new)" in site.run("apply", "--sensors", listed)
+
+        listed.write_text("sensor_id,action,gain\ns0,retire\ns1,,2\ns2,,none\n")
+        said = vicinal("apply", second, "--changes", listed, code=1)
+        assert "row 3 (s1): changed: calibration" in said and "1 retired, 1 changed, 1 refused" in said
+        assert "3 sensors of edit 6" in vicinal("sensors", first, "--out", listed)

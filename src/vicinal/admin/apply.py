@@ -56,16 +56,18 @@ OVERTAKINGS_MAX = 5
 """While replicas move, the nodes make changes of their own every few seconds."""
 
 
-def apply(site: Site, request: Request, say: Say) -> None:
-    async def run() -> None:
-        async with connected(site, CONNECT_S if request.mute else PATIENT_CONNECT_S) as client:
+def apply(site: Site, request: Request, say: Say) -> Configuration | None:
+    """Returns the configuration that it has made, if any."""
+
+    async def run() -> Configuration | None:
+        async with connected(site, CONNECT_S if request.is_urgent() else PATIENT_CONNECT_S) as client:
             if request.dry_run:
                 await _dry_run(client, request, say)
-                return
+                return None
             with lock_folder(site.path / paths.GATEWAYS):
-                await _apply_in_turn(client, request, say)
+                return await _apply_in_turn(client, request, say)
 
-    asyncio.run(run())
+    return asyncio.run(run())
 
 
 async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
@@ -77,9 +79,9 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         await fetch(client, acceptors, Path(scratch))
         if acceptors and all(each.attempt[0] < site.newest.number for each in acceptors.values()):
             say(f"The nodes have lost {title(site.newest).lower()}, and would be sent it from this folder.")
-        if not request.mute:
+        if not request.is_urgent():
             refuse_lost_change(site, news, _accepting_loss(site, request))
-        if not request.mute and (last := last_lost(site, request, news)):
+        if not request.is_urgent() and (last := last_lost(site, request, news)):
             say(describe_loss(site, last))
         change = _describe(site, request, news, say)
     if change is None:
@@ -99,7 +101,7 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         say(f"There is no answer from {' or '.join(absent)}.")
 
 
-async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> None:
+async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> Configuration | None:
     for _ in range(OVERTAKINGS_MAX):
         try:
             return await _apply(client, request, say)
@@ -108,27 +110,30 @@ async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> Non
     return await _apply(client, request, say)
 
 
-async def _apply(client: AdminClient, request: Request, say: Say) -> None:
+async def _apply(client: AdminClient, request: Request, say: Say) -> Configuration | None:
     site = client.site
-    known = site.newest.number
-    acceptors = await catch_up(client, say, None, _accepting_loss(site, request), bool(request.mute))
+    known, made = site.newest.number, None
+    acceptors = await catch_up(
+        client, say, None, _accepting_loss(site, request), request.is_urgent(), request.unattended
+    )
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
-    if not request.mute:
+    if not request.is_urgent():
         acceptors = await fetch_floors(client, await write_off(client, request, acceptors, say), say)
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:
         if not request.accept_loss:
             await refuse_archived_change(client, news)
-        await _make(client, request, change, acceptors, news, say)
+        made = await _make(client, request, change, acceptors, news, say)
     else:
         await interrupted.await_outcome(client, list(acceptors), say)
         _require_registrars(site, acceptors)
-    if not request.mute and (number := await confirmation.confirm(client, list(acceptors))):
+    if not request.is_urgent() and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
         await moves.follow(client, request, say)
+    return made
 
 
 def _accepting_loss(site: Site, request: Request) -> Callable[[dict[str, News]], None] | None:
@@ -151,7 +156,7 @@ async def _make(
     acceptors: dict[str, AcceptorState],
     news: dict[str, News],
     say: Say,
-) -> None:
+) -> Configuration:
     site = client.site
     alters_results = not change.recut_because and _alters_results(site, change)
     try:
@@ -173,6 +178,8 @@ async def _make(
         )
         packed = pack_configuration(header, change.contents, client.authority.sign, change.patch)
         staleness.note_applied(site, request, name_of(packed))
+        if request.on_offer:
+            request.on_offer(name_of(packed))
         return packed
 
     made, timing = await propose_or_impose(client, dated, acceptors, request.lost, say), site.settings.timing
@@ -181,7 +188,7 @@ async def _make(
     if alters_results:
         await confirmation.confirm(client, list(acceptors))
         say(_start_of_edit(site, made, await ask_news(client, list(acceptors))))
-    elif request.mute and made.first_window > timing.window_at(made.made_s) + 1:
+    elif request.is_urgent() and made.first_window > timing.window_at(made.made_s) + 1:
         say(f"{title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
         say(f"{title(made)} applies from {start_text(site, made)}.")
@@ -199,6 +206,7 @@ async def _make(
     holders = {name for name, each in acceptors.items() if each.attempt[0] >= made.number}
     if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
+    return made
 
 
 def _require_registrars(site: Site, acceptors: dict[str, AcceptorState]) -> None:
@@ -225,9 +233,9 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     wanted, files = _wanted(
         site, request, archiving := _with_nodes_table(site, in_force, news), now_s or time.time(), say
     )
-    change = work_out_in_time(site, request, archiving, wanted, now_s or time.time())
+    change = (request.rows or work_out_in_time)(site, request, archiving, wanted, now_s or time.time())
     staleness.check_current(site, request, change.contents)
-    if request.mute:
+    if request.keeps_settings():
         wanted = msgspec.structs.replace(wanted, archive=in_force.archive)
     change = replace(change, settings=wanted, founding=founding)
     if not site.first_to_sign_archive and wanted.archive not in (msgspec.UNSET, archiving.archive):
@@ -271,9 +279,11 @@ def _wanted(
     site: Site, request: Request, in_force: SharedSettings, now_s: float, say: Say
 ) -> tuple[SharedSettings, SharedSettings | None]:
     """The settings to sign, and what the folder's files are to be compared with next time."""
-    if request.mute:
-        muted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes, now_s))
-        return muted, None if site.newest.signed_settings else in_force
+    if request.keeps_settings():
+        mutes = request.mute(site, in_force.mutes, now_s) if request.mute else in_force.mutes
+        return msgspec.structs.replace(
+            in_force, mutes=mutes
+        ), None if site.newest.signed_settings else in_force
     if site.settings.archive:
         levels.require(site.level, 2, f"the [archive] table in {paths.SETTINGS}")
     wanted = files = wanted_settings(site.path, site.settings, in_force)

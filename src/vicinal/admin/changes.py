@@ -147,7 +147,7 @@ def work_out(
     cut = cache(lambda: with_departed(fresh(city()), old.cells if site.level >= 3 else (), is_owed))
     if of_nodes := node_changes.recut_because(site, request, holders, pool):
         because = of_nodes
-    elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
+    elif not request.is_urgent() and site.plans[-1].made_in_a_leap(now_s):
         because = f"plan {site.plans[-1].number} was dated by clocks that have since been set back"
     elif request.sensors_max and [cell.districts for cell in cut()] != [cell.districts for cell in cells]:
         because = "the size of the cells changes"

@@ -53,11 +53,13 @@ async def catch_up(
     names: list[str] | None = None,
     accept_loss: Callable[[dict[str, News]], None] | None = None,
     urgent: bool = True,
+    unattended: bool = False,
 ) -> dict[str, AcceptorState]:
     """Brings the folder and the nodes up to each other. Returns the states of those that answer.
 
     If it is `urgent`, gateways' word of a lost change holds it up only where nodes wait too.
     It lets them go on without that change only if there is an `accept_loss`, which may refuse too.
+    If it is `unattended`, it refuses while any node waits, since its word would release that node.
     """
     site = client.site
     answered = await client.fetch_credentials(names)
@@ -71,6 +73,10 @@ async def catch_up(
     note_if_current(site)
     await fetch(client, acceptors, site.path)
     waiting = any(each.outdated or each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values())
+    if unattended and (waiting or any(each.awaits_change for each in news.values())):
+        raise Unavailable(
+            "a node has lost its disk, or a change; see `vicinal status`, which may ask for `apply`"
+        )
     if waiting or not urgent:
         refuse_lost_change(site, news, accept_loss)
     newest = max((site.newest.number, 0), *(each.attempt for each in acceptors.values()))

@@ -3,12 +3,16 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.sensors.places import Places
-from vicinal.core.settings.configuration import District, Mute
+from vicinal.core.settings.configuration import District, Mute, Name, SharedSettings
 from vicinal.site.plan import Contents
 from vicinal.site.site import Site
+
+if TYPE_CHECKING:
+    from vicinal.admin.changes import Change
 
 
 @dataclass(frozen=True)
@@ -31,6 +35,12 @@ class Request:
     retire_most: bool = False
     mute: Callable[[Site, tuple[Mute, ...], float], tuple[Mute, ...]] | None = None
     """Changes the mutes, given the nodes' time. The settings in the files are then left for `apply`."""
+    rows: "Callable[[Site, Request, SharedSettings, SharedSettings, float], Change] | None" = None
+    """Takes the place of `work_out_in_time`, for changes to single rows. The files' settings are left."""
+    unattended: bool = False
+    """Whether to stop if nodes wait for the operator, as after a restore."""
+    on_offer: Callable[[Name], None] | None = None
+    """Is told of each configuration before that is proposed."""
     accept_loss: bool = False
     """Go on without a change that gateways know of, but neither the folder nor any node has."""
     overrule: bool = False
@@ -45,6 +55,13 @@ class Request:
     """Nodes to retire whose disks are gone for good, so that nothing waits for them."""
     absent: frozenset[str] = frozenset()
     """The nodes that do not answer, which `apply` fills in."""
+
+    def is_urgent(self) -> bool:
+        """Whether it changes only mutes, which wait for nothing that they can do without."""
+        return bool(self.mute and not self.rows)
+
+    def keeps_settings(self) -> bool:
+        return bool(self.mute or self.rows)
 
     def leaving(self) -> list[str]:
         return list(dict.fromkeys([*self.retire_nodes, *self.lost, *filter(None, [self.hand_over])]))

@@ -48,8 +48,12 @@ class ListFormat:
     """Districts with polygons, which place the sensors that name none."""
     hubs: bool = False
     """Whether a sensor may have no gateway."""
+    partial: bool = False
+    """Whether it has only changes, and so may lack labels, and any column but the ids and those named."""
 
     def required(self) -> list[str]:
+        if self.partial:
+            return ["sensor_id", *self.columns]
         optional = {
             "district_id": self.boundaries,
             "gateway_id": self.hubs and "gateway_id" not in self.columns,
@@ -100,7 +104,8 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
         chosen["calibrated_from"] = None
     elif calibrated:
         _refuse_vague(path, names, chosen)
-    labels = _chosen_labels(path, names, form.labels)
+    kept = [name for name in form.labels if not form.partial or label_heading(name) in names]
+    labels = _chosen_labels(path, names, kept)
     used = *chosen.values(), *labels.values()
     return Columns(list(chosen.values()), [name for name in names if name not in used], labels)
 

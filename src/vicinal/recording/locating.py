@@ -61,6 +61,18 @@ def locator(districts: Mapping[str, District]) -> Callable[[Floats], list[str]]:
     return locate
 
 
+def locate_one(districts: Mapping[str, District]) -> Callable[[float, float], str]:
+    """Gives the district of a latitude and longitude. Its `InputError` says why there is none."""
+    index = cache(lambda: _BoundaryIndex(districts))
+
+    def locate(lat: float, lon: float) -> str:
+        if isinstance(found := next(index().locate(np.array([[lon, lat]]))), InputError):
+            raise found
+        return found
+
+    return locate
+
+
 class _BoundaryIndex:
     """The boundaries on a plane in metres, in order of id, so that a file's order decides nothing."""
 

@@ -20,7 +20,7 @@ from vicinal.core.sensors import traits
 from vicinal.core.sensors.city import City
 from vicinal.core.sensors.grouping import grouped
 from vicinal.core.sensors.groups import pole_gateways, shown
-from vicinal.core.sensors.labels import VALUE_CHARACTERS_MAX, Labels
+from vicinal.core.sensors.labels import Labels, check_label
 from vicinal.core.sensors.roster import SENSORS_MAX
 from vicinal.core.settings.configuration import SensorCalibration
 from vicinal.recording.list_columns import (
@@ -58,7 +58,7 @@ _KIND_SEPARATOR = re.compile(r"[;|+/\n]|,(?!\d)")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
 _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
-_EMPTY = {"NA", "NULL", "<Null>"}
+EMPTY = {"NA", "NULL", "<Null>"}
 """An empty cell, as R, SQL and ArcGIS write it."""
 
 SensorRow = tuple[str, str, str, int, float, float]
@@ -150,7 +150,7 @@ def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds, hubs: b
 
 
 def _parse_id(column: str, name: str, hubs: bool = False) -> str:
-    if hubs and column == "gateway_id" and (not name or name in _EMPTY):
+    if hubs and column == "gateway_id" and (not name or name in EMPTY):
         return ""
     check_id(column, name)
     return unicodedata.normalize("NFC", name) if column == "district_id" else name
@@ -180,7 +180,7 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
     columns = choose_columns(path, header.written, form, of_site)
 
     def parse_kinds(cell: str) -> list[int]:
-        return [parse_kind(name, kinds).code for name in _kind_names(cell)]
+        return [parse_kind(name, kinds).code for name in kind_names(cell)]
 
     parse_id = partial(_parse_id, hubs=form.hubs)
     found = read_plain_list(path, header, columns, parse_id, parse_kinds, locator(form.boundaries))
@@ -191,10 +191,15 @@ def _by_columns(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Se
 
 def _problems(city: City, of_site: bool) -> Iterator[tuple[int, str]]:
     """The mistakes that only the whole list shows, each with its sensor's index."""
+    yield from list_problems(city)
+    yield from misplaced(city) if of_site else ()
+
+
+def list_problems(city: City) -> Iterator[tuple[int, str]]:
+    """Those of `_problems` that do not go by positions."""
     yield from _crowded(city)
     yield from misspelled(city)
     yield from without_members(city)
-    yield from misplaced(city) if of_site else ()
 
 
 def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
@@ -219,13 +224,13 @@ def _by_rows(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> Senso
             first_row, first = sensors.setdefault(key, (row, sensor))
             if first_row != row or any(cells[len(COLUMNS) :]):
                 calibrated.append((row, cells))
-                calibration = _calibration(*key, cells[len(COLUMNS) :], kinds)
+                calibration = parse_calibration(*key, cells[len(COLUMNS) :], kinds)
                 taken = dated.setdefault((*key, calibration.from_s), (row, calibration))[0]
                 if taken != row or sensor != first or (first_row != row and not any(cells[len(COLUMNS) :])):
                     raise InputError(f"sensor_id {key[0]!r} is already on {mistakes.unit} {first_row}")
         except InputError as error:
             mistakes.add(row, error)
-    if of_site and calibrated and (unclear := _unclear_number(calibrated)):
+    if of_site and calibrated and (unclear := decimal_marks(calibrated).unclear()):
         mistakes.add(*unclear)
     if not sensors:
         mistakes.raise_any()
@@ -268,22 +273,21 @@ def _take_labels(cells: list[str], names: Sequence[str]) -> list[str]:
     values = cells[-len(names) :]
     del cells[-len(names) :]
     for name, value in zip(names, values, strict=True):
-        if len(value) > VALUE_CHARACTERS_MAX:
-            raise InputError(f"{name} is longer than a label's {VALUE_CHARACTERS_MAX} characters")
+        check_label(name, value)
     return values
 
 
 def _with_blanks(row: Row) -> Row:
     """Empties the calibrations and traits that only say that there is none."""
-    if not _EMPTY.isdisjoint(cells := row[1]):
-        cells[_OPTIONAL] = ["" if cell in _EMPTY else cell for cell in cells[_OPTIONAL]]
+    if not EMPTY.isdisjoint(cells := row[1]):
+        cells[_OPTIONAL] = ["" if cell in EMPTY else cell for cell in cells[_OPTIONAL]]
     return row
 
 
 def _for_each_kind(rows: Iterator[Row], mistakes: Mistakes) -> Iterator[Row]:
     """Repeats a row that names several kinds, such as `PM2.5; temperature`, for each of them."""
     for row, cells in rows:
-        if (names := _kind_names(cells[_KIND])) == [cells[_KIND]]:
+        if (names := kind_names(cells[_KIND])) == [cells[_KIND]]:
             yield row, cells
         elif len(names) > 1 and any(cells[len(COLUMNS) + CALIBRATION.index(n)] for n in TERMS):
             mistakes.add(row, "a calibration is for one kind; give each kind its own row")
@@ -292,20 +296,22 @@ def _for_each_kind(rows: Iterator[Row], mistakes: Mistakes) -> Iterator[Row]:
 
 
 @lru_cache
-def _kind_names(cell: str) -> list[str]:
+def kind_names(cell: str) -> list[str]:
     return [name for each in _KIND_SEPARATOR.split(cell) if (name := each.strip())] or [cell]
 
 
-def _unclear_number(listed: list[Row]) -> tuple[int, str] | None:
-    """The row of a gain or an offset such as 1.250 whose mark may separate thousands, and the problem."""
+def decimal_marks(listed: list[Row]) -> DecimalMarks:
+    """Tells whether the mark in a gain or an offset such as 1.250 may separate thousands."""
     marks, rows = DecimalMarks(), np.array([row for row, _ in listed])
     for name in ("lat", "lon", *TERMS):
         at = (*COLUMNS, *CALIBRATION).index(name)
-        marks.note(name, pa.array([cells[at] for _, cells in listed]), rows, degrees=name in COLUMNS)
-    return marks.unclear()
+        marks.note(
+            name, pa.array([cells[at] for _, cells in listed], pa.string()), rows, degrees=name in COLUMNS
+        )
+    return marks
 
 
-def _calibration(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> SensorCalibration:
+def parse_calibration(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> SensorCalibration:
     gain_text, offset_text, humidity_text, since, swapped = cells
     gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
     if gain != 1 and kinds[kind].has_leq:
@@ -355,7 +361,8 @@ def _features(
 def _crowded(city: City) -> Iterator[tuple[int, str]]:
     for gateway in np.flatnonzero(np.bincount(city.gateway) > SENSORS_MAX).tolist():
         name, place = city.gateway_ids[gateway], np.flatnonzero(city.gateway == gateway)[SENSORS_MAX]
-        yield int(place), f"gateway {name!r} has more than {SENSORS_MAX} sensors, which is the limit"
+        if name:  # Devices that have yet to be grouped have none.
+            yield int(place), f"gateway {name!r} has more than {SENSORS_MAX} sensors, which is the limit"
 
 
 def misspelled(city: City) -> Iterator[tuple[int, str]]:

@@ -28,10 +28,10 @@ class TraitsParser:
         self.packed = cache(self._packed)
 
     def _packed(self, row: Cells) -> int:
-        return _parse(*row).packed() if self.is_used else 0
+        return parse_traits(*row).packed() if self.is_used else 0
 
 
-def _parse(period: str, reading_type: str, role: str) -> Traits:
+def parse_traits(period: str, reading_type: str, role: str) -> Traits:
     period_s = parse_number("reading_period_s", period) if period else 0.0
     # 3.600 and 1,000 may have separators of thousands.
     if period and not (0 < period_s <= DAY_S and period_s.is_integer() and period[-4:-3] not in (".", ",")):

@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import chain, starmap
+from itertools import starmap
 from pathlib import Path
 
 import msgspec
@@ -23,7 +23,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import Damaged
-from vicinal.core.sensors.city import City
+from vicinal.core.sensors.city import City, joined
 from vicinal.core.sensors.roster import Roster
 from vicinal.site.files import ENVELOPE_BYTES, unwrap, version_of, wrap, wrapped_format
 from vicinal.site.sensor_table import SensorTable, encode_table
@@ -160,24 +160,7 @@ class Sensors:
 
     def _city(self, choose: Callable[[SensorTable], Ints]) -> City:
         parts = [table.city(rows) for table, rows in self._rows(choose)]
-        return _joined(parts) if sum(map(bool, parts)) > 1 else max(parts, key=len)
-
-
-def _joined(parts: list[City]) -> City:
-    def merged(column: str) -> tuple[list[str], Ints]:
-        lists = [getattr(each, f"{column}_ids") for each in parts]
-        index = {name: at for at, name in enumerate(dict.fromkeys(sorted(chain(*lists))))}
-        numbers = (np.array([index[name] for name in ids], np.int32) for ids in lists)
-        return list(index), np.concatenate(
-            [new[getattr(each, column)] for new, each in zip(numbers, parts, strict=True)]
-        )
-
-    (gateway_ids, gateway), (district_ids, district) = merged("gateway"), merged("district")
-    rest = (
-        np.concatenate([getattr(each, name) for each in parts]) for name in ("kind", "lat", "lon", "traits")
-    )
-    ids = list(chain.from_iterable(each.sensor_ids for each in parts))
-    return City(ids, gateway_ids, district_ids, gateway, district, *rest)
+        return joined(parts) if sum(map(bool, parts)) > 1 else max(parts, key=len)
 
 
 _last_read: deque[Sensors] = deque(maxlen=FILES_KEPT)

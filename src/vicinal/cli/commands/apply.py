@@ -16,6 +16,10 @@ def command(
     sensors: Annotated[
         Path | None, typer.Option(help="The whole new list. A sensor that it lacks is retired.")
     ] = None,
+    changes: Annotated[
+        Path | None,
+        typer.Option(help="Only the rows to add or change, and those whose column `action` says retire."),
+    ] = None,
     districts: listing.DistrictsOption = None,
     district_id_property: listing.DistrictIdOption = None,
     district_name_property: listing.DistrictNameOption = None,
@@ -147,6 +151,14 @@ def command(
         dry_run=dry_run,
     )
     say = partial(print, flush=True)
+    if changes:
+        from vicinal.cli.changes import apply_changes
+
+        if add_hub or retire_hub or request != Request(recut=recut, lead_s=in_seconds, dry_run=dry_run):
+            raise InputError(
+                "--changes goes only with --dry-run, --recut, --in-seconds and the file's options"
+            )
+        raise typer.Exit(0 if apply_changes(opened, changes, encoding, columns, request) else 1)
     if add_hub or retire_hub:
         hubs.change(opened, add_hub or (), retire_hub or (), dry_run, say)
         if request.is_bare():

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import compress
+from itertools import chain, compress
 
 import numpy as np
 
@@ -136,6 +136,25 @@ class City:
             tuple(self.lon[members].tolist()),
             roster_traits(self.traits[members]),
         )
+
+
+def joined(parts: Sequence[City]) -> City:
+    """One after another."""
+
+    def merged(column: str) -> tuple[list[str], Ints]:
+        lists = [getattr(each, f"{column}_ids") for each in parts]
+        index = {name: at for at, name in enumerate(dict.fromkeys(sorted(chain(*lists))))}
+        numbers = (np.array([index[name] for name in ids], np.int32) for ids in lists)
+        return list(index), np.concatenate(
+            [new[getattr(each, column)] for new, each in zip(numbers, parts, strict=True)]
+        )
+
+    (gateway_ids, gateway), (district_ids, district) = merged("gateway"), merged("district")
+    rest = (
+        np.concatenate([getattr(each, name) for each in parts]) for name in ("kind", "lat", "lon", "traits")
+    )
+    ids = list(chain.from_iterable(each.sensor_ids for each in parts))
+    return City(ids, gateway_ids, district_ids, gateway, district, *rest)
 
 
 def roster_traits(traits: Ints) -> tuple[int, ...]:

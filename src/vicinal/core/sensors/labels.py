@@ -1,11 +1,12 @@
 """The columns of the sensor list that the operator has chosen to serve, such as a feeder or an address."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 import zstandard
 
+from vicinal.core.errors import InputError
 from vicinal.core.sensors.city import City
 from vicinal.core.sensors.groups import is_group
 
@@ -37,7 +38,7 @@ class Labels(msgspec.Struct, frozen=True):
             sensors[city.district_ids[district]].append(entry)
         gateways = defaultdict[str, dict[str, Labelled]](dict)
         for name, members in zip(city.gateway_ids, city.members, strict=True):
-            if is_group(name):
+            if not name or is_group(name):
                 continue
             own = undisputed([labelled[each] for each in members.tolist()])
             for district in set(city.district[members].tolist()):
@@ -68,6 +69,19 @@ class Labels(msgspec.Struct, frozen=True):
             name: own for data in packed for name, own in _GATEWAYS.decode(zstandard.decompress(data)).items()
         }
 
+    def replacing(self, gone: City, gateways: Collection[str], new: "Labels") -> "Labels":
+        """Without these sensors and these gateways of theirs, and with the `new` ones."""
+        sensors, poles = dict(self.sensors), dict(self.gateways)
+        for district in {*gone.district_ids, *new.sensors}:
+            own = {key: each for key, each in self.of_sensors(district).items() if key not in gone.key_index}
+            own |= new.of_sensors(district)
+            kept = {name: each for name, each in self.of_gateways([district]).items() if name not in gateways}
+            sensors[district] = _packed([(*key, own[key]) for key in sorted(own)])
+            poles[district] = _packed(dict(sorted((kept | new.of_gateways([district])).items())))
+            if not own:
+                del sensors[district], poles[district]
+        return Labels(self.names, dict(sorted(sensors.items())), dict(sorted(poles.items())))
+
     def differing(self, other: "Labels") -> set[str]:
         """The ids of the sensors that both list in one district, with other labels."""
         found = set[str]()
@@ -79,6 +93,11 @@ class Labels(msgspec.Struct, frozen=True):
                 key[0] for key, own in self.of_sensors(district).items() if theirs.get(key, own) != own
             )
         return found
+
+
+def check_label(name: str, value: str) -> None:
+    if len(value) > VALUE_CHARACTERS_MAX:
+        raise InputError(f"{name} is longer than a label's {VALUE_CHARACTERS_MAX} characters")
 
 
 def undisputed(labelled: Sequence[Labelled]) -> Labelled:

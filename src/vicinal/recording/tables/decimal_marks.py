@@ -1,5 +1,6 @@
 """Finds numbers such as 1.250 whose mark may separate thousands, going by the rest of their table."""
 
+import re
 from collections import defaultdict
 
 import pyarrow as pa
@@ -34,12 +35,20 @@ class DecimalMarks:
                 self._look_alikes.setdefault((column, mark), (int(rows[at]), cells[at].as_py()))
 
     def unclear(self) -> tuple[int, str] | None:
-        """The row of a number that reads both ways, and the problem. Its own column decides, if it can."""
-        anywhere = set[str]().union(*self._proved.values())
-        for (column, mark), (row, text) in self._look_alikes.items():
-            proved = self._proved.get(column) or anywhere
+        """The first row with a number that reads both ways, and the problem."""
+        for (column, _), (row, text) in self._look_alikes.items():
+            if problem := self.problem(column, text):
+                return row, problem
+        return None
+
+    def problem(self, column: str, text: str) -> str | None:
+        """Says so if a cell that has been noted reads both ways. Its own column decides, if it can."""
+        for mark in _OTHER:
+            if (column, mark) not in self._look_alikes or not re.match(_GROUPED % mark, text):
+                continue
+            proved = self._proved.get(column) or set[str]().union(*self._proved.values())
             if _OTHER[mark] in proved or (mark == "," and not proved and not self._unproved_comma_is_decimal):
-                return row, (
+                return (
                     f"{column} {text!r} could be thousands or decimals; write numbers with one decimal mark, "
                     "and no thousands separator"
                 )

@@ -65,6 +65,9 @@ class Mistakes:
     def add(self, row: int, problem: object) -> None:
         self._found.add((row, str(problem)))
 
+    def by_row(self) -> dict[int, str]:
+        return dict(sorted(self._found))
+
     def raise_any(self) -> None:
         lines = [
             f"{self._path} {self.unit} {row}: {text}" for row, text in sorted(self._found)[:MISTAKES_SHOWN]
