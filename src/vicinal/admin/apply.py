@@ -10,7 +10,6 @@ from pathlib import Path
 import msgspec
 
 from vicinal.admin import confirmation, interrupted, merging, moves, staleness
-from vicinal.admin.changes import Change
 from vicinal.admin.client import CONNECT_S, PATIENT_CONNECT_S, AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
 from vicinal.admin.differences import describe_settings, districts_concerned, some
@@ -28,6 +27,7 @@ from vicinal.admin.exchange import (
     title,
 )
 from vicinal.admin.imposing import propose_or_impose
+from vicinal.admin.proposal import Change
 from vicinal.admin.request import Request
 from vicinal.admin.stragglers import advice_on
 from vicinal.admin.write_off import describe_loss, last_lost, require_voters, write_off

@@ -12,9 +12,9 @@ import msgspec
 
 from vicinal.admin import mutes
 from vicinal.admin.apply import apply
-from vicinal.admin.changes import Change
 from vicinal.admin.dating import work_out_in_time
 from vicinal.admin.exchange import Say
+from vicinal.admin.proposal import Change
 from vicinal.admin.request import Request
 from vicinal.admin.row_draft import Device, Draft, ListInForce
 from vicinal.core.errors import InputError

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import cache, partial
 
 import msgspec
@@ -10,6 +9,7 @@ import numpy as np
 
 from vicinal.admin import differences
 from vicinal.admin import nodes as node_changes
+from vicinal.admin.proposal import Change
 from vicinal.admin.request import Request
 from vicinal.core import levels
 from vicinal.core.errors import InputError
@@ -18,7 +18,6 @@ from vicinal.core.sensors.fleet import check_fleet
 from vicinal.core.sensors.grouping import grouped, on_hubs
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.sensors.places import NO_PLACES, Places
-from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.settings.configuration import SensorCalibration, SharedSettings
 from vicinal.core.settings.rules import (
     check_derived,
@@ -32,58 +31,11 @@ from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after, with_departed
 from vicinal.site.list_edit import ListEdit
 from vicinal.site.places import check_sizes, kept_in_cells, located
-from vicinal.site.plan import Cell, Configuration, Contents, Header, place_lists
-from vicinal.site.pool import Pool
+from vicinal.site.plan import Cell, Configuration, Contents, place_lists
 from vicinal.site.provisioning.create import check_city, check_contents
 from vicinal.site.provisioning.hubs import check_hubs
-from vicinal.site.sensor_file import Patch
-from vicinal.site.settings import Node
 from vicinal.site.shared import check_level
 from vicinal.site.site import Site
-
-
-@dataclass(frozen=True)
-class Change:
-    """The next configuration, and how to describe it to the operator."""
-
-    cells: list[Cell]
-    nodes: list[Node]
-    sensors_max: int
-    settings: SharedSettings
-    contents: Contents
-    recut_because: str
-    """Why it needs new cells. Empty for an edit."""
-    reassigned: dict[str, tuple[str, ...]]
-    lines: list[str]
-    """A line for each kind of difference. Empty if there is nothing to apply."""
-    founding: SharedSettings | None = None
-    stale_s: float = math.inf
-    """When a calibration that it calls off would begin. It must apply before then."""
-    pool: Pool | None = None
-    """None if it stays as it is."""
-    list_edit: ListEdit | None = None
-    patch: Patch | None = None
-    """What to store in place of `contents.city`."""
-    former_archive: ArchiveSettings | None = None
-
-    def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
-        return Header(
-            site.id,
-            site.settings.timing,
-            site.newest.number + 1,
-            first_window,
-            self.cells,
-            tuple(self.nodes),
-            self.sensors_max,
-            edit=not self.recut_because,
-            settings=self.settings,
-            reassigned=self.reassigned,
-            made_s=now_s,
-            founding=self.founding,
-            level=site.level,
-            pool=self.pool,
-            former_archive=self.former_archive or msgspec.UNSET,
-        )
 
 
 def work_out(

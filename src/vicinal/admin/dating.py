@@ -6,7 +6,8 @@ from functools import cache
 
 import msgspec
 
-from vicinal.admin.changes import Change, work_out
+from vicinal.admin.changes import work_out
+from vicinal.admin.proposal import Change
 from vicinal.admin.request import Request
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.sensors.schedule import LIST_LEAD_WINDOWS

@@ -3,16 +3,13 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING
 
+from vicinal.admin.proposal import Change
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.sensors.places import Places
 from vicinal.core.settings.configuration import District, Mute, Name, SharedSettings
 from vicinal.site.plan import Contents
 from vicinal.site.site import Site
-
-if TYPE_CHECKING:
-    from vicinal.admin.changes import Change
 
 
 @dataclass(frozen=True)
@@ -35,7 +32,7 @@ class Request:
     retire_most: bool = False
     mute: Callable[[Site, tuple[Mute, ...], float], tuple[Mute, ...]] | None = None
     """Changes the mutes, given the nodes' time. The settings in the files are then left for `apply`."""
-    rows: "Callable[[Site, Request, SharedSettings, SharedSettings, float], Change] | None" = None
+    rows: Callable[[Site, "Request", SharedSettings, SharedSettings, float], Change] | None = None
     """Takes the place of `work_out_in_time`, for changes to single rows. The files' settings are left."""
     unattended: bool = False
     """Whether to stop if nodes wait for the operator, as after a restore."""
