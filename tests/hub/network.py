@@ -28,6 +28,10 @@ from vicinal.site import paths
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 TOKEN = "a-token-for-the-tests"
+WITH_CLOCK = (
+    "import runpy, time; real = time.time; time.time = lambda: real() + %r;"
+    "runpy.run_module('vicinal', run_name='__main__', alter_sys=True)"
+)
 WAYS = "dated mqtt", "undated mqtt", "dated http", "undated http"
 
 
@@ -52,9 +56,9 @@ class Network:
             self.kill(name)
         self.tier.kill()
 
-    def start(self, *names):
+    def start(self, *names, ahead_s=0.0):
         for name in names or self.urls:
-            command = [sys.executable, "-m", "vicinal", "hub", self.site.path, "--id", name]
+            command = [sys.executable, "-c", WITH_CLOCK % ahead_s, "hub", self.site.path, "--id", name]
             self.hubs[name] = subprocess.Popen(command)
 
     def kill(self, name, number=signal.SIGKILL):

@@ -225,6 +225,50 @@ def test_one_key_sent_to_both_hubs_at_once_counts_once_and_a_new_key_counts_agai
     assert [each[0] for each in answers] == [202] * 4 and world.means() == {("d0", 1): 5, ("d0", 3): 5}
 
 
+@pytest.mark.parametrize("hubs", [2, 3])
+def test_a_key_that_reaches_hubs_which_are_cut_apart_counts_once(hubs):
+    world, answers = world_of(hubs=hubs), []
+    last = world.hubs[world.names[-1]]
+    for hub in world.hubs.values():
+        hub.cut_from = set(world.names) if hub is last else {last.name}
+    for hub in world.hubs.values():
+        hub.post(message("d0", pm25=5), answers, key=b"1")
+        world.run(4)
+    assert [each[0] for each in answers] == [202] * hubs and world.means() == {("d0", 1): 5}
+
+
+def test_a_key_that_neither_a_twin_nor_the_nodes_confirm_is_refused_and_counts_once_when_sent_again():
+    world, answers = world_of(), []
+    world.is_cut, world.nodes.is_up = True, False
+    for _ in range(2):
+        for hub in world.hubs.values():
+            hub.post(message("d0", pm25=5), answers, key=b"1")
+            world.run(4)
+        world.nodes.is_up = True
+    assert [each[0] for each in answers] == [503, 503, 202, 202] and world.means() == {("d0", 1): 5}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_keys_count_once_however_cuts_and_the_nodes_answers_fall_among_their_repeats(seed):
+    chance, confirmed = random.Random(seed), {device: [] for device in DEVICES}
+    world = world_of(Timing(1, 1), hubs=2 + (seed % 4 == 3))
+    for hub in world.hubs.values():
+        hub.ahead_s = chance.choice([0, -0.6, -1.2])
+    for device in DEVICES:
+        for _ in range(5):
+            hub = chance.choice(list(world.hubs.values()))
+            hub.post(message(device, pm25=5), confirmed[device], key=b"1")
+            hub.cut_from = {name for name in world.names if chance.random() < 0.7}
+            world.witness_s = chance.choice([0, 0.2, 1.5])
+            world.run(chance.choice([0, STEP_S, 0.3, 1.2]))
+    for hub in world.hubs.values():
+        hub.cut_from = set()
+    world.run(8)
+    counted = Counter(device for (_, device, _), each in world.nodes.results.items() for _ in range(each[0]))
+    taken = {device: 1 for device, answers in confirmed.items() if any(each[0] == 202 for each in answers)}
+    assert counted == taken and len(taken) > 9
+
+
 def test_a_wiped_hub_copies_the_past_without_reporting_it_again_and_can_then_add_a_late_reading_alone():
     world = world_of()
     for _ in range(10):

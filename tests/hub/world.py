@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
+from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.reports.report import decode_report, received_counts
 from vicinal.core.reports.report_columns import Columns
 from vicinal.core.reports.reportcheck import RosterFacts, find_faults, out_of_range
@@ -62,7 +63,7 @@ class Nodes:
 
     def __init__(self, timing):
         self.timing, self.is_up, self.bodies = timing, True, []
-        self.results, self.first_s = {}, {}
+        self.results, self.first_s, self.keys = {}, {}, PostKeys()
 
     def take(self, body, own, now_s):
         report = decode_report(body)
@@ -99,6 +100,8 @@ class SimulatedHub:
         self.core, self.is_paused, self.is_proved, self.ahead_s = None, False, True, 0.0
         self.session, self.has_session = Session(world.queue_max), False
         self.tally, self.notices, self.uncounted, self.awake_s = Tally(), Notices(name), [], 0.0
+        self.cut_from = set()
+        """The twins that it does not hear."""
         self.start()
 
     @property
@@ -116,7 +119,7 @@ class SimulatedHub:
             Reporter(self.disk, "site", self.world.timing),
             self.core.streams.by_name[MQTT],
         )
-        self.calls = {}
+        self.calls, self.witnessed = {}, None
         """By the twin that feeds it: the feed, and the frames on their way."""
         self.connect()
 
@@ -182,7 +185,7 @@ class SimulatedHub:
         world, session = self.world, self.session
         for name in self.core.twins:
             other = world.hubs[name]
-            if world.is_cut:
+            if world.is_cut or name in self.cut_from:
                 self.calls.pop(name, None)
             elif name not in self.calls and other.core and not other.is_paused:
                 hello = Hello(FORMAT, "site", self.core.twins[name].cursor)
@@ -197,8 +200,20 @@ class SimulatedHub:
             topics, payloads = map(list, zip(*session.in_flight, strict=True))
             self.core.streams.take(MQTT, Delivery(topics, payloads, set()), self.now)
 
+    def _ask_witnesses(self):
+        """Their answer takes some rounds, in which twins may get in touch or lose it."""
+        posting, nodes = self.core.posting, self.world.nodes
+        if not self.witnessed and posting.unwitnessed:
+            proposals = {each.tag: each.proposed_ms for each in posting.unwitnessed}
+            answer = len(posting.unwitnessed), nodes.keys.first_of(proposals) if nodes.is_up else {}
+            self.witnessed = self.awake_s + self.world.witness_s, answer
+        if self.witnessed and self.witnessed[0] <= self.awake_s:
+            posting.hear_witnesses(*self.witnessed[1])
+            self.witnessed = None
+
     def _keep_up(self):
         core, world, streams = self.core, self.world, self.core.streams
+        self._ask_witnesses()
         while self.is_proved and core.is_ready(self.now) and (task := core.agenda.next_task(self.awake_s)):
             job = self.reporter.job(core.filing.lists, task.window, task.is_live)
             for group, body in job.reports.items() if world.nodes.is_up else ():
@@ -223,7 +238,7 @@ class World:
     def __init__(self, lists, hubs=2, inputs=None, queue_max=10**9):
         self.lists, self.timing, self.inputs = lists, lists.timing, inputs or inputs_of()
         self.names, self.queue_max, self.at_once = [f"h{n + 1}" for n in range(hubs)], queue_max, 10**9
-        self.steps, self.is_cut, self.passes_ticks = 0, False, True
+        self.steps, self.is_cut, self.passes_ticks, self.witness_s = 0, False, True, STEP_S
         self.nodes, self.hubs = Nodes(self.timing), {}
         for name in self.names:
             self.hubs[name] = SimulatedHub(self, name)

@@ -1,8 +1,11 @@
 """Gives a message that is sent again the time that it had at first, on whichever hub it reaches.
 
 A post with an `Idempotency-Key` and no time is dated in two steps. Its hub *proposes* its arrival, and waits
-until a twin has that. By then it also has all that the twin proposed or decided before. It then *decides*: an
+until all twins have that. By then it also has all that they proposed or decided before. It then *decides*: an
 earlier decision stands, or else the earliest proposal. Merging takes the least, so order does not matter.
+
+A twin that is out of touch may be deciding too, so the nodes are then the *witnesses*. Each keeps the first
+proposal that it gets, and a hub decides only on one that most of them have kept.
 """
 
 import hashlib
@@ -11,13 +14,11 @@ from collections.abc import Iterable
 import msgspec
 
 from vicinal.core.errors import Damaged
+from vicinal.core.reports.post_keys import PostKeys
 from vicinal.gateway.inputs.frames import FrameMemory
 from vicinal.hub.log import CLAIMS
 from vicinal.hub.readings import Block, compressed, decompressed
 
-MEMORY_S = 900.0
-KEYS_MAX = 1_000_000
-"""A key is remembered for at least `MEMORY_S`, or until so many more have come."""
 _PROPOSED = 1 << 62
 """Added to a proposal's milliseconds, so that any decision is less."""
 _UNKNOWN = 2 * _PROPOSED
@@ -35,44 +36,43 @@ class Claims:
     def __init__(self) -> None:
         self.frames = FrameMemory()
         """LoRaWAN's, which need no key."""
-        self._recent: dict[int, int] = {}
-        self._older: dict[int, int] = {}
+        self._keys = PostKeys()
         self._unsaved: dict[int, int] = {}
-        self._turned_s = 0.0
 
     def is_decided(self, tag: int) -> bool:
-        return self._known(tag) < _PROPOSED
+        return self._keys.get(tag, _UNKNOWN) < _PROPOSED
 
-    def propose(self, tag: int, ms: int) -> None:
+    def propose(self, tag: int, ms: int) -> int:
         """One that is known stands even if it is later, since its hub may have decided on it, and died."""
-        self._recent[tag] = self._unsaved[tag] = self._known(tag, _PROPOSED + ms)
+        self._keys[tag] = self._unsaved[tag] = claim = self._keys.get(tag, _PROPOSED + ms)
+        return claim % _PROPOSED
 
     def decide(self, tag: int, ms: int) -> int:
-        self._recent[tag] = self._unsaved[tag] = ms = self._known(tag, ms) % _PROPOSED
+        self._keys[tag] = self._unsaved[tag] = ms = self._keys.get(tag, ms) % _PROPOSED
         return ms
 
-    def _known(self, tag: int, default: int = _UNKNOWN) -> int:
-        return self._recent.get(tag) or self._older.get(tag, default)
+    def decide_as_witnessed(self, tag: int, ms: int) -> int:
+        """Zero if it knows of an earlier proposal, on which a twin may have decided."""
+        if self._keys.get(tag, _UNKNOWN) < _PROPOSED + ms:
+            return 0
+        self._keys[tag] = self._unsaved[tag] = ms
+        return ms
 
     def adopt(self, block: Block) -> None:
         """Takes a twin's, or those of an earlier run."""
         posts, frames = _saved_in([block])
         for tag, claim in posts.items():
-            self._recent[tag] = min(claim, self._known(tag))
+            self._keys[tag] = min(claim, self._keys.get(tag, claim))
         self.frames.adopt(frames, block.stored_s)
-        self._turn(block.stored_s)
+        self._keys.forget_old(block.stored_s)
 
     def unsaved(self, now_s: float) -> list[Block]:
         """Takes what has changed. Such a block's `stored_s` is the time of its making."""
         if not (self._unsaved or self.frames.unsaved):
             return []
         saved, self._unsaved, self.frames.unsaved = (self._unsaved, self.frames.unsaved), {}, {}
-        self._turn(now_s)
+        self._keys.forget_old(now_s)
         return [_block_of(saved, now_s)]
-
-    def _turn(self, now_s: float) -> None:
-        if now_s > self._turned_s + MEMORY_S or len(self._recent) >= KEYS_MAX:
-            self._older, self._recent, self._turned_s = self._recent, {}, now_s
 
 
 def merged(blocks: list[Block]) -> Block:

@@ -21,6 +21,7 @@ from vicinal.core.sensors.hub_list import (
     CHUNK_BYTES,
     AskChunk,
     AskIndex,
+    AskWitness,
     Delivery,
     HubIndex,
     HubLists,
@@ -113,6 +114,9 @@ class Nodes:
         if Outcome.STORED in receipt.outcomes:
             self._note_stored(batch.reports[receipt.outcomes.index(Outcome.STORED)], receipt.now_s)
         return receipt
+
+    async def witness(self, node: str, proposals_ms: dict[int, int]) -> dict[int, int]:
+        return await self._ask(node, AskWitness(proposals_ms), dict[int, int])
 
     async def refresh(self, node: str) -> HubLists:
         """Takes up the node's lists, unless those are older. It fetches only the files that it lacks."""

@@ -1,7 +1,7 @@
 """Takes devices' posts, and answers each once its readings are on two disks. Decisions only."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -17,6 +17,7 @@ from vicinal.hub.twins import SILENCE_S, Twin
 
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
+UNWITNESSED = "it has no time, and neither the other hubs nor the nodes confirm its key; send it again"
 SHUT_OUT = "the nodes refuse this hub, and no other hub answers it; post to another, and renew its bundle"
 
 Reply = Callable[[int, int, Sequence[str]], None]
@@ -32,7 +33,9 @@ class Post:
     tag: int = 0
     """See `claims.tag_of`."""
     may_have_waited: bool = False
-    is_proposed: bool = False
+    proposed_ms: int = 0
+    witnessed_ms: int = 0
+    """The time that most nodes have for its key, if they were asked."""
 
 
 @dataclass
@@ -57,6 +60,8 @@ class Posting:
         """Whether the nodes refuse this hub, so that what is on its disk alone would never count."""
         self._open, self._sealed = _Round(), _Round()
         self._unconfirmed: deque[_Round] = deque()
+        self.unwitnessed: list[Post] = []
+        """Those whose proposals some twin lacks, until `hear_witnesses`."""
 
     def take(self, now: Now, most: int) -> None:
         posts, self.waiting = self.waiting[:most], self.waiting[most:]
@@ -104,11 +109,14 @@ class Posting:
         if post.may_have_waited or not now.is_proved:
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [PAUSED if now.is_proved else NO_CLOCK])
             return 0
-        if post.tag and not post.is_proposed:
-            post.is_proposed = True
-            self._claims.propose(post.tag, ms)
+        if post.tag and not post.proposed_ms:
+            post.proposed_ms = self._claims.propose(post.tag, ms)
             self._open.proposed.append(post)
             return 0
+        if post.witnessed_ms:
+            if not (ms := self._claims.decide_as_witnessed(post.tag, post.witnessed_ms)):
+                _refuse([post.reply], UNWITNESSED)
+            return ms
         return self._claims.decide(post.tag, ms) if post.tag else ms
 
     def seal(self) -> None:
@@ -124,21 +132,35 @@ class Posting:
         """One disk must do if no twin answers in time."""
         while self._unconfirmed:
             first = self._unconfirmed[0]
-            if not any(twin.has(first.commit) for twin in twins):
-                awaited = [twin for twin in twins if twin.is_present(now.awake_s) and not twin.is_slow]
+            lacking = [twin for twin in twins if not twin.has(first.commit)]
+            is_on_one_disk = len(lacking) == len(twins)
+            if is_on_one_disk or first.proposed:
+                awaited = [twin for twin in lacking if twin.is_present(now.awake_s) and not twin.is_slow]
                 if awaited and now.awake_s < first.until_s:
                     return
                 for twin in awaited:
                     twin.is_slow = True
+            if is_on_one_disk:
                 if self.is_shut_out:
                     self._unconfirmed.popleft()
                     _refuse(first.replies(), SHUT_OUT)
                     continue
                 self._filing.tally.counts["posts_on_one_disk"] += len(first.answers)
             self._unconfirmed.popleft()
-            self.waiting[:0] = first.proposed
+            if lacking:
+                self.unwitnessed += first.proposed
+            else:
+                self.waiting[:0] = first.proposed
             for answer in first.answers:
                 _answer(*answer)
+
+    def hear_witnesses(self, asked: int, times_ms: Mapping[int, int]) -> None:
+        """For the first so many of the `unwitnessed`. `times_ms` has the tags on which most nodes agree."""
+        posts, self.unwitnessed = self.unwitnessed[:asked], self.unwitnessed[asked:]
+        for post in posts:
+            post.witnessed_ms = times_ms.get(post.tag, 0)
+        self.waiting[:0] = [post for post in posts if post.witnessed_ms]
+        _refuse([post.reply for post in posts if not post.witnessed_ms], UNWITNESSED)
 
     def note_pause(self) -> None:
         """A sender may meanwhile have given up, and sent the same to a twin."""
@@ -147,14 +169,19 @@ class Posting:
 
     def _unread(self) -> list[Post]:
         rounds = self._open, self._sealed, *self._unconfirmed
-        return [*self.waiting, *(post for each in rounds for post in each.proposed)]
+        return [*self.waiting, *self.unwitnessed, *(post for each in rounds for post in each.proposed)]
 
     @property
     def is_idle(self) -> bool:
-        return not (self.waiting or self._unconfirmed or self._open.answers or self._sealed.answers)
+        return not (self.queued or self._unconfirmed or self._open.answers or self._sealed.answers)
+
+    @property
+    def queued(self) -> int:
+        return len(self.waiting) + len(self.unwitnessed)
 
     def refuse_all(self, problem: str) -> None:
-        for each in self._open, self._sealed, *self._unconfirmed, _Round(proposed=self.waiting):
+        queued, self.unwitnessed = _Round(proposed=self.waiting + self.unwitnessed), []
+        for each in self._open, self._sealed, *self._unconfirmed, queued:
             _refuse(each.replies(), problem)
         self.waiting, self._open, self._sealed, self._unconfirmed = [], _Round(), _Round(), deque()
 

@@ -17,6 +17,7 @@ from vicinal.hub.nodes import Nodes
 from vicinal.hub.twins import SILENCE_S, Frame
 from vicinal.hub.upkeep import Upkeep
 from vicinal.hub.uplink import Uplink
+from vicinal.hub.witnesses import Witnesses
 from vicinal.site.hub_file import HubFile
 
 IDLE_ROUND_S = 0.05
@@ -49,6 +50,7 @@ class Running:
         self.mirror = Mirror(file, core, log, nodes.twin_of, self.now, self._hear_twin)
         self.upkeep = Upkeep(core, log, uplink, data_dir, self.now, self._rounds)
         self.upkeep.on_damage = lambda: self.mirror.hang_up(only_revoked=False)
+        self._witnesses = Witnesses(nodes, core.posting, self._rounds, self.wake)
         self._uplink, self._has_started, self.is_alone = uplink, False, True
 
     def now(self) -> Now:
@@ -69,7 +71,8 @@ class Running:
     async def run(self, host: str) -> None:
         """Returns once the core `is_stopping`, and has answered what it took."""
         async with Background() as tasks:
-            for work in (self.mirror.run(host), self.upkeep.run(), *(each.run() for each in self.sessions)):
+            sessions = (each.run() for each in self.sessions)
+            for work in (self.mirror.run(host), self.upkeep.run(), self._witnesses.run(), *sessions):
                 tasks.spawn(work)
             while not self.core.is_stopping:
                 await self._round()

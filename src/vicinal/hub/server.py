@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import math
+import socket
+import struct
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -32,6 +35,8 @@ PIPELINED_MAX = 256
 CONNECTIONS_MAX = 60_000
 LINGER_S = 2.0
 """After a refusal it reads on for this long, so that a client which is still sending gets the answer."""
+_LAST_DATA_RECV = struct.Struct("=52xI")
+"""In Linux's `tcp_info`."""
 _JSON, _TEXT = b"application/json", b"text/plain; version=0.0.4; charset=utf-8"
 _MORE = {
     401: b"WWW-Authenticate: Bearer\r\n",
@@ -46,7 +51,8 @@ class Owner(Protocol):
 
     async def page(self, path: bytes) -> tuple[int, str]: ...
 
-    def take(self, post: Post) -> None: ...
+    def take(self, post: Post, waited_s: float, unseen_s: float) -> None:
+        """It came at least `waited_s` ago. If more followed it, it may have come up to `unseen_s` ago."""
 
 
 class _Endpoint(NamedTuple):
@@ -75,6 +81,15 @@ def _fitted(response: bytes, method: bytes) -> bytes:
     return b"".join(response.partition(b"\r\n\r\n")[:2]) if method == b"HEAD" else response
 
 
+def _waited_s(link: socket.socket) -> float:
+    """How long ago its last bytes reached this machine. Zero where the kernel does not say."""
+    try:
+        info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECV.size)
+    except (AttributeError, OSError):
+        return 0.0
+    return int(_LAST_DATA_RECV.unpack(info)[0]) / 1000
+
+
 class _Caller(asyncio.Protocol):
     """One connection. Its answers go out in the order of its requests."""
 
@@ -86,7 +101,9 @@ class _Caller(asyncio.Protocol):
         self._answers: deque[list[bytes]] = deque()
         """Each is empty until it is known."""
         self._is_ending = self._is_refused = self._is_held = False
-        self._room = HEAD_BYTES_MAX
+        self._room, self._read_s = HEAD_BYTES_MAX, -math.inf
+        self._posts: list[Post] = []
+        """Those in the bytes that are being parsed."""
         self.on_message_begin()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -111,11 +128,19 @@ class _Caller(asyncio.Protocol):
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             self._refuse(HTTPStatus.BAD_REQUEST, "this is not a plain HTTP/1.1 request")
+        self._hand_over()
         if self._room < 0:
             self._refuse(HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, "the request is too large")
         elif len(self._answers) >= PIPELINED_MAX and not self._transport.is_closing():
             self._is_held = True
             self._transport.pause_reading()
+
+    def _hand_over(self) -> None:
+        before_s, self._read_s = self._read_s, time.monotonic()
+        posts, self._posts = self._posts, []
+        for post in posts:
+            unseen_s = 0.0 if post is posts[-1] else self._read_s - before_s
+            self._owner.take(post, _waited_s(self._use.socket), unseen_s)
 
     def on_message_begin(self) -> None:
         self._url, self._size = b"", 0
@@ -180,7 +205,7 @@ class _Caller(asyncio.Protocol):
             self._is_ending = not self._parser.should_keep_alive()
             self._use.is_busy = self._use.has_token = True
             tag = tag_of(source, key, body) if key else 0
-            self._owner.take(Post(source, body, time.time(), partial(self._reply, answer), tag))
+            self._posts.append(Post(source, body, 0.0, partial(self._reply, answer), tag))
 
     def _reply(self, answer: list[bytes], status: int, readings: int, problems: Sequence[str]) -> None:
         answer.append(_answer(status, readings, *problems[: requests.PROBLEMS_SHOWN]))

@@ -155,18 +155,19 @@ class Hub:
             self.running = None
             await asyncio.shield(asyncio.to_thread(own_log.close))
 
-    def take(self, post: Post) -> None:
+    def take(self, post: Post, waited_s: float, unseen_s: float) -> None:
         if not self.running or self._stopping.is_set():
             why = "it is stopping" if self._stopping.is_set() else self._closed
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [f"the hub takes nothing, as {why}; send it again"])
         elif self._uplink.is_shut_out and self.running.is_alone:
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [SHUT_OUT])
-        elif len(waiting := self.running.core.posting.waiting) >= POSTS_WAITING_MAX:
+        elif (posting := self.running.core.posting).queued >= POSTS_WAITING_MAX:
             self.tally.counts["held_back"] += 1
             post.reply(HTTPStatus.TOO_MANY_REQUESTS, 0, ["too many posts wait; send this again later"])
         else:
-            post.may_have_waited = self._clock.may_have_waited()
-            waiting.append(post)
+            post.came_s = self._clock.wall_s() - waited_s
+            post.may_have_waited = self._clock.may_have_waited(waited_s, unseen_s)
+            posting.waiting.append(post)
             self.running.wake()
 
     def unready(self) -> str:

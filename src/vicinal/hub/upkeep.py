@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from vicinal.aio import Background, Signal
+from vicinal.core.reports.post_keys import MEMORY_S
 from vicinal.core.timing import FOREVER, HOUR_S
 from vicinal.gateway.spool.uncounted import Uncounted
 from vicinal.hub import claims
@@ -196,7 +197,7 @@ class Upkeep:
         core, now = self._core, self._now()
         if not now.is_proved:
             return
-        await asyncio.to_thread(self._log.forget_claims, now.wall_s - claims.MEMORY_S)
+        await asyncio.to_thread(self._log.forget_claims, now.wall_s - MEMORY_S)
         until_s = time.monotonic() + CHORES_S
         while time.monotonic() < until_s and (oldest := await asyncio.to_thread(self._log.oldest_settled)):
             if oldest >= core.filing.oldest(now):

@@ -84,9 +84,10 @@ class Uplink:
 
     async def _post(self, node: str, reports: list[bytes], number: int) -> Receipt:
         now, basis, began_s = self._clock.now(), self._clock.basis, time.monotonic()
+        sent_s = time.time()  # The machine's own time, so that it stays a witness of the nodes'.
         told, names = self._notices.current(), self._nodes.names
         batch = msgspec.structs.replace(
-            self._status(), sent_s=now.wall_s, reports=reports, plan=number, steady=now.is_proved
+            self._status(), sent_s=sent_s, reports=reports, plan=number, steady=now.is_proved
         )
         try:
             receipt = await self._nodes.post(node, batch)
@@ -99,7 +100,7 @@ class Uplink:
         self.is_shut_out = False
         self._clock.now()
         if basis is self._clock.basis and node in names:
-            self._clock.hear_node(names.index(node), len(names), now.wall_s, took_s, receipt)
+            self._clock.hear_node(names.index(node), len(names), sent_s, took_s, receipt)
         self._notices.heard(told)
         self._tally.losses.heard()
         self._follow(node, receipt, now.wall_s)

@@ -60,7 +60,7 @@ class HubIndex(msgspec.Struct, frozen=True):
 
 
 class AskIndex(msgspec.Struct, frozen=True, array_like=True, tag="index"):
-    """A hub posts this, or one of the next two, where a gateway posts a `Batch`."""
+    """A hub posts this, or one of the next three, where a gateway posts a `Batch`."""
 
 
 class AskChunk(msgspec.Struct, frozen=True, array_like=True, tag="chunk"):
@@ -68,6 +68,13 @@ class AskChunk(msgspec.Struct, frozen=True, array_like=True, tag="chunk"):
 
     file: str
     offset: int
+
+
+class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
+    """The answer has the first time that any hub has proposed to this node, for each of these posts."""
+
+    proposals_ms: dict[int, int]
+    """By the tag of each one's `Idempotency-Key`."""
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
@@ -81,4 +88,4 @@ class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
     """Those at which the hub's release can run."""
 
 
-HubRequest = AskIndex | AskChunk | Delivery
+HubRequest = AskIndex | AskChunk | AskWitness | Delivery

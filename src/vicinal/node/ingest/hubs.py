@@ -10,8 +10,9 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import VicinalError
+from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.sensors.groups import hub_of, hub_sender, is_group
-from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, Delivery, HubRequest
+from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, AskWitness, Delivery, HubRequest
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Reply
 from vicinal.schema.upstream import GatewayStatus, HubStatus
@@ -35,6 +36,11 @@ class HubIngest(Ingest):
         """When each was last heard, by the monotonic clock, and its release and levels then."""
         return {}
 
+    @cached_property
+    def _post_keys(self) -> PostKeys:
+        """Those that hubs have asked this node to witness while their twins were out of touch."""
+        return PostKeys()
+
     def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float = 0.0) -> None:
         if (hub := hub_of(gateway)) is None:
             super().take(gateway, body, reply, waited_s)
@@ -44,7 +50,10 @@ class HubIngest(Ingest):
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             reply(HTTPStatus.BAD_REQUEST, f"not a hub's request: {error}".encode())
             return
-        if isinstance(request, Delivery):
+        self._post_keys.forget_old(monotonic_s())
+        if isinstance(request, AskWitness):
+            reply(HTTPStatus.OK, _encode(self._post_keys.first_of(request.proposals_ms)))
+        elif isinstance(request, Delivery):
             self._hear(hub, request)
             super().take(gateway, bytes(request.batch), reply, waited_s)
         else:
