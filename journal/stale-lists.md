@@ -28,11 +28,23 @@ devices with exit 0. So did a folder that was copied after the edit, and one tha
 also notes the edits that it made, under its inode, which a copy does not share. A list that puts back most of the others' latest edits, in more than one id, is refused.
 The price is an `--overrule` for one who really means to take back another copy's batch.
 
+## Any step back
+
+Those shares were a choice, and each let some old file through: one that lacked a single id, or whose gap lay behind four edits that cancelled out. Now a list is refused if it puts back
+any fact of an edit that this folder did not make from a list. That rule replaced three, with the exception for one id.
+
+| How far back to look | Outcome |
+|---|---|
+| Every edit | Each costs the decoding of a list, and a sensor that another copy added years ago could never be retired by an asset register's list |
+| The last four | An old file passes if those cancel out |
+| **Until the list is seen to have four edits** | Chosen. An old list lacks every later edit. Only a fact's last edit counts, since a first draft took one value that went to and fro for four |
+
+The price is that one sensor of another copy's recent batch is retired only in an exported file. So that file stays trusted from one `apply` to the next, until another copy changes the list.
+
 ## What it cannot see
 
-- An old file in the very folder that made the edits which it lacks. That is how an operator takes an edit back, and `apply` prints what it retires.
-- In a folder that has since applied a newer list, or was copied since: an old file that puts back under half of each run of the last four edits by others,
-  or only one id of an edit from before the folder was copied or upgraded. Such an edit may be its own.
+- An old file in the very folder that made the edits which it lacks. It has the bytes of a file from which the operator has deleted the new row, and `apply` prints what it retires.
+  Its date would tell those two apart, but not a mistake from the wish to go back to last week's file, which the manual allows.
 - Two copies that gave one value two new values, if the first did so under 0.4.0.dev2.
 
 ## The export

@@ -57,6 +57,10 @@ def contents_of(path, *edits):
         writer = csv.DictWriter(file, ["sensor_id", *FIRST["s0"]])
         writer.writeheader()
         writer.writerows({"sensor_id": name} | cells for name, cells in rows.items() if cells)
+    return listed_in(path)
+
+
+def listed_in(path):
     listed = read_sensor_list(path, form=ListFormat(labels=["street"]))
     return Contents(listed.city, calibrations=listed.calibrations, labels=listed.labels)
 
@@ -166,7 +170,7 @@ def test_an_exported_list_can_be_edited_anywhere_but_does_not_excuse_the_older_f
     site, theirs = Lists(tmp_path), [EDITS[name] for name in ("added", "moved", "calibrated")]
     site.edit(site.first, *theirs)
     site.refuses(site.second, *theirs, again := {"new": {"lat": 50.0005}})
-    for _ in range(2 * staleness.EXPORTS_KEPT):
+    for _ in range(8):
         site.export(site.second)
     site.refuses(site.second, OWN)
     site.edit(site.second, *theirs, again)
@@ -264,15 +268,63 @@ def test_an_old_file_that_lacks_another_copys_edit_of_one_sensor_is_refused(tmp_
     site.edit(site.second, theirs)
     site.edit(laptop, theirs)
     site.edit(laptop, theirs)
-    site.edit(laptop)
-    assert site.has()
+    site.refuses(laptop)
 
 
-def test_one_sensor_of_another_copys_batch_can_be_retired(tmp_path):
+def test_one_sensor_after_another_of_a_copys_batch_is_retired_in_an_exported_file_and_in_no_other(tmp_path):
     site, batch = Lists(tmp_path), {f"new{at}": FIRST["s0"] | {"lat": 50 + at / 1e4} for at in (1, 2, 3)}
     site.edit(site.first, batch)
     site.edit(site.second, batch)
-    assert "Sensors retired: 1" in site.edit(site.second, batch, {"new2": None})
+    site.refuses(site.second, batch, {"new2": None})
+    site.export(site.second, new := tmp_path / "new.csv")
+    for gone in ["new2"], ["new2", "new3"]:
+        assert "Sensors retired: 1" in site.edit(site.second, batch, dict.fromkeys(gone), sensors_file=new)
+
+
+def test_an_exported_file_that_has_had_to_follow_another_copy_takes_nothing_back(tmp_path):
+    """Two operators share it, and one goes back to an earlier version of it."""
+    site, new = Lists(tmp_path), tmp_path / "new.csv"
+    site.export(site.second, new)
+    site.edit(site.first, *BATCH)
+    site.edit(site.second, *BATCH, OWN, sensors_file=new)
+    site.refuses(site.second, OWN, sensors_file=new)
+
+
+@pytest.mark.parametrize("theirs", EDITS.values(), ids=EDITS)
+def test_an_old_file_is_refused_though_the_other_copys_later_edits_cancel_out(tmp_path, theirs):
+    site = Lists(tmp_path)
+    for edits in [[theirs], [theirs, OWN]] * staleness.EDITS_SHOWN + [[theirs]]:
+        site.edit(site.first, *edits)
+    site.edit(site.second, theirs)
+    site.refuses(site.second)
+
+
+@pytest.mark.parametrize("later", [staleness.EDITS_SHOWN - 1, staleness.EDITS_SHOWN])
+def test_a_list_that_has_enough_later_edits_is_no_old_one_and_may_undo_an_earlier_edit(tmp_path, later):
+    site = Lists(tmp_path)
+    edits = [EDITS["added"], *({f"s{at}": {"gain": 2}} for at in range(2, 2 + later))]
+    for count in range(len(edits)):
+        site.edit(site.first, *edits[: count + 1])
+    site.edit(site.second, *edits)
+    if later < staleness.EDITS_SHOWN:
+        site.refuses(site.second, *edits[1:])
+    else:
+        assert "Sensors retired: 1" in site.edit(site.second, *edits[1:])
+
+
+def test_in_the_folder_that_made_an_edit_an_old_file_is_the_wish_to_take_that_back(tmp_path):
+    """A limit. One operator picks last week's file by mistake, and the other deletes the new row."""
+    site, old, edited = Lists(tmp_path), tmp_path / "old.csv", tmp_path / "edited.csv"
+    shutil.copy(site.file, old)
+    site.edit(site.first, EDITS["added"])
+    rows = site.file.read_bytes().splitlines(keepends=True)
+    edited.write_bytes(b"".join(row for row in rows if not row.startswith(b"new,")))
+    assert old.read_bytes() == edited.read_bytes() != site.file.read_bytes()
+    said = [
+        site.apply(site.first, sensors=lambda _, file=file: listed_in(file), dry_run=file == old)
+        for file in (old, edited)
+    ]
+    assert said[0] == said[1] and "Sensors retired: 1 (new)" in said[0] and site.has()
 
 
 def test_a_damaged_note_counts_as_none(tmp_path):

@@ -1,13 +1,11 @@
 """Keeps an older copy of a whole list from undoing what other copies of the folder have changed.
 
-A list does not say what it was made from. So each folder notes the configuration that it last made from one,
-and those that it has exported since. Its `plans/` cannot tell, as any command fetches the others' changes.
+A list does not say what it was made from. So each folder notes the configurations that it made from one, and
+the last that it exported. Its `plans/` cannot tell, as any command fetches the others' changes.
 A list is refused if it:
 
-- changes a fact that has changed since the last of those configurations;
-- lacks most of what has changed since an earlier one, and so is not the exported file;
-- with no such note, puts a fact back to what it was under a release that kept none; or
-- takes back the other copies' latest edits, as an old file does that is used again after a newer one.
+- changes a fact that has changed since the last of those configurations; or
+- puts any fact back to what it was before an edit that this folder did not make from a list.
 
 So a list that already has the others' changes is taken from any folder. Only the first rule holds for the
 file that the last export created, so that is how to take the others' changes back.
@@ -37,31 +35,24 @@ from vicinal.site.site import Site
 FORMAT = 1
 NOTED_FROM_LEVEL = 4
 """Earlier releases kept no note."""
-EXPORTS_KEPT = 4
-EDITS_COMPARED = 4
-"""Each costs the decoding of a list."""
+EDITS_SHOWN = 4
+"""An old list lacks every later edit. So one that has this many is not compared with earlier ones."""
 _MAGIC = b"VICISEEN"
 
 Fact = tuple[str, Hashable]
 """The id of a sensor, place or district, and which of its values is meant."""
 Facts = dict[Fact, Any]
-
-
-class _Edit(NamedTuple):
-    before: Configuration
-    after: Configuration
-    may_be_own: bool
-    """Whether this folder may have made it before it was copied or upgraded."""
+_Edit = tuple[Configuration, Configuration]
+"""Before and after."""
 
 
 class _Seen(msgspec.Struct, frozen=True):
     name: Name
     """The note counts only if the chain came to have this configuration."""
-    exported: bool = False
     maker: int = 0
     """The inode of the folder, if that made it. A copy of the folder has the note, but another inode."""
     file: bytes = b""
-    """The `_mark` of an export, if that created the file."""
+    """The `_mark` of an export, if that created the file and no other copy has changed the list since."""
 
 
 class _Subject(NamedTuple):
@@ -89,16 +80,15 @@ def check_current(site: Site, request: Request, new: Contents) -> None:
 
 def note_applied(site: Site, request: Request, name: Name) -> None:
     """Call it before that configuration is proposed, since the command may not live to see the end."""
-    _note(site, _given(request), _Seen(name, maker=site.path.stat().st_ino))
+    _note(site, _given(request), _Seen(name, site.path.stat().st_ino, _lasting_mark(site, request)))
 
 
 def note_unchanged(site: Site, request: Request) -> None:
-    _note(site, _given(request), _Seen(site.newest.name))
+    _note(site, _given(request), _Seen(site.newest.name, file=_lasting_mark(site, request)))
 
 
 def note_exported(site: Site, created: Path | None = None) -> None:
-    file = _mark(site, created) if created else b""
-    _note(site, [_SENSORS], _Seen(site.newest.name, exported=True, file=file))
+    _note(site, [_SENSORS], _Seen(site.newest.name, file=_mark(site, created) if created else b""))
 
 
 def has_lists(request: Request) -> bool:
@@ -110,6 +100,14 @@ def _mark(site: Site, file: Path) -> bytes:
     return b"%d:%b" % (site.path.stat().st_ino, bytes(file.resolve()))
 
 
+def _lasting_mark(site: Site, request: Request) -> bytes:
+    """An exported file can be edited again and again, while the site's list has no other source."""
+    if not (request.sensors_file and (last := _last(site, _read(site).get(_SENSORS.option, [])))):
+        return b""
+    is_current = not _differ(_SENSORS, _seen_by(site, last), site.newest)
+    return last.file if is_current and last.file == _mark(site, request.sensors_file) else b""
+
+
 def _given(request: Request) -> list[_Subject]:
     lists = (_SENSORS, request.sensors), (_PLACES, request.places), (_DISTRICTS, request.districts)
     return [subject for subject, given in lists if given is not None]
@@ -117,97 +115,75 @@ def _given(request: Request) -> list[_Subject]:
 
 def _undone(site: Site, subject: _Subject, new: Contents, notes: list[_Seen], file: Path | None) -> set[Fact]:
     """The facts that the new contents must not change."""
-    newest, seen, unnoted = site.newest, _since_applied(site, notes), list[Configuration]()
-    bases = [site.configurations[each.name[0] - 1] for each in seen]
-    if not seen or seen[0].exported:
-        unnoted = [each for each in site.configurations if each.number == 1 or each.level < NOTED_FROM_LEVEL]
-        bases.insert(0, unnoted[-1])
-    others = _distinct(subject, [*unnoted, *bases], but=newest)
-    foreign = _foreign_edits(site, subject, notes)
-    if not (others or foreign) or not (changed := subject.differing(newest, new)):
+    newest, last = site.newest, _last(site, notes)
+    base, foreign = _seen_by(site, last), _foreign_edits(site, subject, notes)
+    is_behind = _differ(subject, base, newest)
+    if not (is_behind or foreign) or not (changed := subject.differing(newest, new)):
         return set()
     in_force = subject.contents(newest)
+    if is_behind and (disputed := changed & subject.differing(base, in_force)):
+        return disputed
+    if last and file and last.file == _mark(site, file):
+        return set()
     pairs = zip(*map(msgspec.structs.astuple, (new, in_force)), strict=True)
     wanted = Contents(*(kept if given is None else given for given, kept in pairs))
-    if _distinct(subject, bases[-1:], but=newest) and (
-        disputed := changed & subject.differing(bases[-1], in_force)
-    ):
-        return disputed
-    if seen and file and seen[-1].file == _mark(site, file):
-        return set()
-    for earlier in reversed(others):
-        reverted = changed - subject.differing(earlier, wanted)
-        if reverted and (not seen or 2 * len(reverted) > len(subject.differing(earlier, in_force))):
-            return reverted
-    return _taken_back(subject, foreign, in_force, wanted, changed)
+    return _taken_back(subject, foreign, wanted, changed)
 
 
 def _foreign_edits(site: Site, subject: _Subject, notes: list[_Seen]) -> list[_Edit]:
-    made, inode = _made(site, notes), site.path.stat().st_ino
-    own, inherited = {each.name for each in made if each.maker == inode}, {each.name for each in made}
+    own = {each.name for each in notes if each.maker == site.path.stat().st_ino}
+    edits = pairwise(site.configurations)
     return [
-        _Edit(before, after, after.name in inherited or after.level < NOTED_FROM_LEVEL)
-        for before, after in pairwise(site.configurations)
-        if after.name not in own and _distinct(subject, [before], but=after)
-    ][-EDITS_COMPARED:]
+        (before, after)
+        for before, after in edits
+        if after.name not in own and _differ(subject, before, after)
+    ]
 
 
-def _taken_back(
-    subject: _Subject, edits: list[_Edit], in_force: Contents, wanted: Contents, changed: set[Fact]
-) -> set[Fact]:
-    """An old file lacks the latest edits. But one id may be put back if the edit may be this folder's."""
-    if len(_ids(changed)) == 1 and all(each.may_be_own for each in edits):
-        return set()
-    theirs, surely_theirs = set[Fact](), set[Fact]()
-    for before, after, may_be_own in reversed(edits):
-        theirs |= (edited := subject.differing(before, subject.contents(after)))
-        if not may_be_own:
-            surely_theirs |= edited
-        if theirs & changed:
-            reverted = (theirs & changed) - subject.differing(before, wanted)
-            standing = theirs & subject.differing(before, in_force)
-            if (len(_ids(reverted)) > 1 or reverted & surely_theirs) and 2 * len(reverted) > len(standing):
-                return reverted
-    return set()
+def _taken_back(subject: _Subject, edits: list[_Edit], wanted: Contents, changed: set[Fact]) -> set[Fact]:
+    """Each edit costs the decoding of a list. Edits that cancel out show nothing of the wanted one's age."""
+    reverted, last_written = set[Fact](), list[set[Fact]]()
+    for before, after in reversed(edits):
+        edited, since = (subject.differing(before, each) for each in (subject.contents(after), wanted))
+        reverted |= (edited & changed) - since
+        last_written.append(edited.difference(changed, *last_written))
+        shown = sum(not since.isdisjoint(each) for each in last_written)
+        if (len(last_written) if reverted else shown) >= EDITS_SHOWN:
+            break
+    return reverted
 
 
 def _ids(facts: set[Fact]) -> set[str]:
     return {name for name, _ in facts}
 
 
-def _made(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
-    """Of the configurations that this folder made, or the one that it is a copy of."""
+def _differ(subject: _Subject, one: Configuration, other: Configuration) -> bool:
+    return any(other.replaces(part, one) for part in subject.parts)
+
+
+def _counting(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
     names = {each.name for each in site.configurations}
-    return [each for each in notes if each.maker and each.name in names]
+    return [each for each in notes if each.name in names]
 
 
-def _distinct(subject: _Subject, among: Iterable[Configuration], but: Configuration) -> list[Configuration]:
-    """One for each version of the list, other than that of `but`."""
-    versions = {tuple(map(each.parts.get, subject.parts)): each for each in among}
-    return [each for each in versions.values() if any(but.replaces(part, each) for part in subject.parts)]
+def _last(site: Site, notes: Sequence[_Seen]) -> _Seen | None:
+    return next(reversed(_counting(site, notes)), None)
 
 
-def _since_applied(site: Site, notes: Sequence[_Seen]) -> list[_Seen]:
-    """The notes that count, from the last of a list that was applied."""
-    names = {each.name for each in site.configurations}
-    made = [each for each in notes if each.name in names]
-    return made[max((at for at, each in enumerate(made) if not each.exported), default=0) :]
+def _seen_by(site: Site, note: _Seen | None) -> Configuration:
+    """With no note, a folder may have made any configuration of a release that kept none."""
+    if note:
+        return site.configurations[note.name[0] - 1]
+    return [each for each in site.configurations if each.number == 1 or each.level < NOTED_FROM_LEVEL][-1]
 
 
 def _note(site: Site, subjects: list[_Subject], new: _Seen) -> None:
     notes = _read(site)
     for subject in subjects:
-        old = notes.get(subject.option, [])
-        seen = _since_applied(site, old)
+        counting = _counting(site, old := notes.get(subject.option, []))
+        made = [each for each in counting[:-1] if each.maker]
         undecided = [each for each in old if each.name[0] > site.newest.number]
-        if (
-            new.exported
-            and seen
-            and not _distinct(subject, [site.configurations[seen[-1].name[0] - 1]], site.newest)
-        ):
-            seen = seen[:-1] if seen[-1].exported else seen
-        earlier = [each for each in _made(site, old) if each not in seen]
-        notes[subject.option] = [*earlier, *seen[:1], *seen[1:][-EXPORTS_KEPT:], *undecided, new]
+        notes[subject.option] = [*made, *counting[-1:], *undecided, new]
     if subjects:
         write_atomic(site.path / paths.SEEN, wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
 
