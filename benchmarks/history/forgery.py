@@ -55,7 +55,7 @@ def evicted_site(source: Hour, folder: Path, nodes: int, hours: int, hot: int = 
 
     for scope in SCOPES:
         cache.build(catalog, CELL, scope, spans.stop)
-        real, (index,) = HourSource(catalog, CELL).source(scope, spans.stop, [(0, 1)])
+        real, (index,), _ = HourSource(catalog, CELL).source(scope, spans.stop, [(0, 1)])
         rows = min(len(index.owner[scope]), real.parts[0].chunk_rows)
         for span in spans:
             generation = _generation(span)

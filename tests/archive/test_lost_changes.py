@@ -14,6 +14,7 @@ from vicinal.admin import apply
 from vicinal.admin.exchange import refuse_archived_change
 from vicinal.admin.request import Request
 from vicinal.archive import encoding, lost_changes
+from vicinal.archive.archiver import Horizons
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
 from vicinal.archive.take_up import TakeUp
@@ -284,7 +285,7 @@ def test_sql_gives_each_window_once_if_the_old_cell_archived_the_span_of_a_lost_
     assert last.manifest.serials[RECUT - 1] == 1 + uploads_again
     in_hours = queried(site, f"SELECT round(max(observed) * {HOUR_S}) FROM hours")
     in_windows = queried(site, "SELECT round(max(observed) * 4) FROM windows")
-    assert in_hours == (in_windows if uploads_again else [(None,)])
+    assert in_hours == in_windows
 
 
 def test_an_hour_that_an_old_cell_archived_whole_across_a_lost_recut_is_given_once(tmp_path):
@@ -300,3 +301,51 @@ def test_an_hour_that_an_old_cell_archived_whole_across_a_lost_recut_is_given_on
         lone.archive(3)
         archive_in_next_plan(past, [recut, first + SPAN - 1], waits_from=now)
         assert len(queried(past.site, query)) == rows
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_the_hour_of_a_lost_recut_is_given_though_the_old_cell_has_evicted_it(tmp_path, expires):
+    """It is as if the old cell had known of the recut."""
+
+    def hours(folder, lost):
+        with Past(folder, 1) as past:
+            first = (past.windows.start // SPAN + 1) * SPAN
+            recut, now = first + 5, first + 3 * SPAN
+            windows = [first, first + 4, *([recut, first + SPAN - 1, now - 1] if lost else [])]
+            lone = Lone(past, "n1", now, end=FOREVER if lost else recut).commit(map(block, windows))
+            lone.horizons = Horizons(blocks=now - SPAN if lost else 0)
+            assert lone.archive(3).store.has_blocks(first // SPAN) != lost
+            decide(past.site, recut, recut=True)
+            vars(lone.replica.config).update(end_window=recut)
+            lone.horizons = lone.horizons._replace(windows=(now - SPAN) * (expires and lost), sure=True)
+            lone.archive(3)
+            if lost:
+                past.jobs().delete_superseded(first // SPAN, lone.store.pointers[first // SPAN], [])
+            archive_in_next_plan(past, [recut, first + SPAN - 1], waits_from=now)
+            hour = f"epoch(window_start) = {past.site.timing.start_s(first)}"
+            return queried(past.site, f"SELECT * FROM hours WHERE {hour} ORDER BY ALL")
+
+    assert hours(tmp_path / "lost", True) == hours(tmp_path / "known", False) != []
+
+
+@pytest.mark.parametrize(("old", "kept"), [((0, 10), 0), ((10,), 0), ((0,), 1)])
+def test_the_hour_of_a_lost_recut_has_a_gap_for_what_expired_before_that_came(tmp_path, old, kept):
+    """Tallies are of half hours, so one that is all from before the recut still counts."""
+    with Past(tmp_path, 1) as past:
+        first = (past.windows.start // SPAN + 1) * SPAN
+        recut, now = first + 5, first + 3 * SPAN
+        lone = Lone(past, "n1", now).commit(
+            map(block, (*(first + at for at in old), first + SPAN - 1, now - 1))
+        )
+        lone.horizons = Horizons(blocks=now - SPAN, windows=now - SPAN, sure=True)
+        lone.archive(3).past.jobs().delete_superseded(first // SPAN, lone.store.pointers[first // SPAN], [])
+        decide(past.site, recut, recut=True)
+        archive_in_next_plan(past, [recut, first + SPAN - 1], waits_from=now)
+        since = (
+            f"WHERE epoch(window_start) >= {past.site.timing.start_s(first)} GROUP BY scope, id, kind, stat"
+        )
+        in_hours = queried(
+            past.site, f"SELECT round(sum(observed) * {SPAN}, 2) FROM hours {since} ORDER BY 1"
+        )
+        assert in_hours[-1] == (2 + kept,)
+        assert not queried(past.site, f"SELECT 1 FROM hours {since} HAVING bool_or(status = 'exact')")

@@ -88,8 +88,8 @@ class Jobs(TakeUpJobs, Protocol):
     async def stub(self, span: int, pointer: Pointer | None, summaries: bool, expired: bool) -> Stub:
         """Checks every object of that generation, or of the newest, and mends one from its other copy.
 
-        A span does not expire while a load that was stopped has yet to fill it. If it needs other hours
-        for the time zone, the stub names a new generation.
+        A span does not expire while a load that was stopped has yet to fill it, or if it goes past its cell's
+        end. If it needs other hours for the time zone, the stub names a new generation.
         """
 
     async def audit(self, pointers: Mapping[int, Pointer]) -> dict[int, Audited]: ...
@@ -145,7 +145,7 @@ class Archiver:
         self._untidy: dict[int, float] = {}
         """Spans that may have superseded objects, and when to see to them."""
         self._wanted: dict[int, None] = {}
-        self._half_loaded: set[str] = set()
+        self._unexpirable: set[str] = set()
         """Generations that are due to expire, and may not."""
         self._suspects: set[int] = set()
         self._asked = Signal()
@@ -418,7 +418,7 @@ class Archiver:
         pointer, end, horizons = self._state.store.pointers[span], (span + 1) * SPAN, self._horizons
         if pointer.expired or span in self._unchanged or end <= horizons.hours:
             return False
-        expires = end <= horizons.windows and pointer.generation not in self._half_loaded
+        expires = end <= horizons.windows and pointer.generation not in self._unexpirable
         due = expires or pointer.summaries != (end > horizons.summaries)
         return due and not self._is_open(span)
 
@@ -508,7 +508,7 @@ class Archiver:
         end, horizons = (span + 1) * SPAN, self._horizons
         stub = await self._jobs.stub(span, pointer, end > horizons.summaries, end <= horizons.windows)
         if end <= horizons.windows and not stub.pointer.expired:
-            self._half_loaded.add(pointer.generation)
+            self._unexpirable.add(pointer.generation)
         await self._replica.scheduler.give_way()
         store = self._state.store
         is_due = end <= self._latest().blocks or not store.has_blocks(span) or self._is_extended(stub)

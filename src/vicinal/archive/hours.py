@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from vicinal.archive.tables import results, tallies
 from vicinal.core.arrays import Ints
-from vicinal.core.timing import HOUR_S
+from vicinal.core.timing import FOREVER, HOUR_S
 from vicinal.results.block import View
 from vicinal.results.index import Index
 from vicinal.results.period_tallies import of_periods
@@ -26,6 +26,8 @@ class Source(NamedTuple):
     file: tallies.Reader
     indexes: Sequence[Index]
     """Of each of its parts."""
+    end: int = FOREVER
+    """A piece that reaches this window is left out, and so is a gap in its hour."""
 
 
 class Portion(NamedTuple):
@@ -89,9 +91,11 @@ def summed(
 ) -> Iterator[Summed]:
     """Each `wanted` channel's rows over each extent of windows, a slice of the ids at a time."""
     by_channel = defaultdict(list)
-    for file, indexes in sources:
+    for file, indexes, end in sources:
         for part, index in zip(file.parts, indexes, strict=True):
-            if pieces := {at: own for at, each in enumerate(extents.tolist()) if (own := part.within(*each))}:
+            cut = next((piece.first for piece in part.pieces if piece.last >= end), end)
+            within = (part.within(low, max(low, min(high, cut))) for low, high in extents.tolist())
+            if pieces := {at: own for at, own in enumerate(within) if own}:
                 for channel in results.rows_by_channel(index, scope):
                     by_channel[channel].append(_Share(file, part, index, pieces))
     for channel, shares in sorted(by_channel.items()):

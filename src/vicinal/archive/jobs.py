@@ -108,10 +108,15 @@ class CellJobs:
         if not found:
             raise Damaged(f"{self._folder(span)} has no manifest")
         self.archive.mend(opened := found[0])
-        if expired and not (opened.has_windows and opened.is_half_loaded()):
+        if expired and not (opened.has_windows and self._needs_windows(opened)):
             opened = self.archive.without_windows(self._cut_for_zone(opened))
         kept = opened.summaries(span * SPAN, (span + 1) * SPAN) if summaries and opened.has_windows else {}
         return Stub(span, opened.manifest.serials, _pointer_to(opened, bool(kept)), kept)
+
+    def _needs_windows(self, span: ArchivedSpan) -> bool:
+        """If the cell ends amid its windows, after a recut that a restore had lost, so does an hour."""
+        windows = span.manifest.serials
+        return min(windows) < self.cells[self.cell][1] <= max(windows) or span.is_half_loaded()
 
     def audit(self, pointers: Mapping[int, Pointer]) -> dict[int, Audited]:
         return audit(

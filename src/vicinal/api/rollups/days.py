@@ -163,7 +163,7 @@ class DayFiles:
                 return os.pread(spool.fileno(), size, offset + start)
 
             for span in source.spans_over(day.first, day.end):
-                file, indexes = source.source(scope, span, [(day.first, day.end)])
+                file, indexes, _ = source.source(scope, span, [(day.first, day.end)])
                 offset = spool.tell()
                 spool.write(file.read(0, WHOLE))
                 spool.flush()

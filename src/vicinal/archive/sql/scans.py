@@ -12,10 +12,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.archive import hours, manifest
+from vicinal.archive.encoding import cuts_of
 from vicinal.archive.span import ArchivedSpan
 from vicinal.archive.sql.contents import CellSpan, Contents
 from vicinal.archive.sql.source import Wanted, between, during, having
-from vicinal.archive.tables import results
+from vicinal.archive.tables import results, tallies
+from vicinal.archive.tables.runs import runs_of
 from vicinal.core.arrays import Ints
 from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT
 from vicinal.core.threads import ahead
@@ -60,26 +62,25 @@ def scan_hours(contents: Contents, wanted: Wanted) -> Iterator[pa.Table]:
         return during(*map(timing.start_s, windows_of(timing, (starts_s[0], starts_s[-1] + HOUR_S))))
 
     def stored(place: CellSpan) -> list[Job]:
-        span = contents.open(place)
+        span, cell_end = contents.open(place), contents.end_of(place.cell)
         for hour_s in hours_of(place):
-            if not span or hour_s not in range(*span.manifest.hours_s) or _overruns(contents, place, hour_s):
+            if not span or hour_s not in range(*span.manifest.hours_s) or _overruns(cell_end, span, hour_s):
                 first, end = windows_of(timing, (hour_s, hour_s + HOUR_S))
                 recut = any(first < each < end for each in recuts)
-                if all(
+                if first < cell_end and all(
                     contents.is_whole(cell, first, end)
                     for cell in (contents.cells if recut else [place.cell])
                 ):
                     sharing[hour_s, "" if recut else place.cell].append(place)
-        cell_end = contents.end_of(place.cell)
         return _before(cell_end, span, wanted, partial(_stored, span, manifest.HOURS)) if span else []
 
     def summed(hour_s: int, places: list[CellSpan]) -> Iterator[pa.Table]:
         spans = list(filter(None, map(contents.open, sorted(places))))
-        if len(spans) < len(places) or any(_overruns(contents, place, hour_s) for place in places):
+        if len(spans) < len(places):
             return
+        readers = [_tallies_before(contents.end_of(each.manifest.cell), each, hour_s) for each in spans]
         for scope in filter(lambda each: wanted.admits({"scope": each}), manifest.SCOPES):
-            files = ahead(partial(span.all_tallies, scope) for span in spans)
-            sources = [hours.Source(file, span.indexes) for file, span in zip(files, spans, strict=True)]
+            sources = list(ahead(partial(read, scope) for read in readers))
             yield from hours.tables(sources, scope, hour_s, hour_s + HOUR_S, wanted.admits)
 
     if timing.window_s <= HOUR_S:
@@ -94,11 +95,27 @@ def _run(planners: Iterator[Callable[[], list[Job]]]) -> Iterator[pa.Table]:
     return itertools.chain.from_iterable(ahead(itertools.chain.from_iterable(ahead(planners))))
 
 
-def _overruns(contents: Contents, place: CellSpan, hour_s: int) -> bool:
-    """Whether the span's tallies of that hour may have windows past its cell's end."""
-    span, end = contents.open(place), contents.end_of(place.cell)
-    _, hour_end = windows_of(contents.archive.timing, (hour_s, hour_s + HOUR_S))
-    return bool(span and end < hour_end and end <= max(span.manifest.serials))
+def _overruns(end: int, span: ArchivedSpan, hour_s: int) -> bool:
+    """Whether the span's tallies of that hour may have windows past its cell's `end`."""
+    if max(span.manifest.serials) < end:
+        return False
+    return end < windows_of(span.indexes[0].layout.timing, (hour_s, hour_s + HOUR_S))[1]
+
+
+def _tallies_before(end: int, span: ArchivedSpan, hour_s: int) -> Callable[[str], hours.Source]:
+    """What gives a scope's tallies. Those that overrun are made anew, if there are windows for that."""
+    if not (_overruns(end, span, hour_s) and span.has_windows and min(span.manifest.serials) < end):
+        return lambda scope: hours.Source(span.all_tallies(scope), span.indexes, end)
+    indexes = dict(zip((part.configuration for part in span.manifest.parts), span.indexes, strict=True))
+    own = itertools.takewhile(lambda each: each.window < end, itertools.chain.from_iterable(span.values()))
+    runs = runs_of(own, indexes.__getitem__, manifest.SCOPES)
+    cuts = cuts_of(span.manifest.span, span.indexes[0].layout.timing)
+
+    def made(scope: str) -> hours.Source:
+        file = tallies.Reader.of(tallies.write(scope, scope, runs, cuts), scope)
+        return hours.Source(file, [run.index for run in runs])
+
+    return made
 
 
 def _before(end: int, span: ArchivedSpan, wanted: Wanted, plan: Callable[[Wanted], list[Job]]) -> list[Job]:
