@@ -234,6 +234,7 @@ def test_a_meters_speed_or_another_quantitys_unit_holds_nothing_back(tmp_path, k
     [
         ("noise", "realtime_weighting", "C"),
         ("noise", "time_weighting", "LCF"),
+        ("noise", "time_weighted_unit", "dBC"),
         ("noise", "frequency_time_weighting", "C/Fast"),
         ("pm25", "humidity_corrected_unit", "mg/m3"),
     ],
@@ -264,6 +265,10 @@ def test_a_humidity_that_could_be_a_ratio_waits_beside_one(tmp_path):
                 *(("age", "30 min"), ("age", "PT30M"), ("age", "0d 0h 30m"), ("age", "00:30:00")),
             )
         ),
+        ({}, {"temperature": 9, "temperature_age": 1800}, "temperature_age"),
+        ({}, {"temperature": 9, "tempAgeMinutes": 30}, "tempAgeMinutes"),
+        ({"fields": {"probe": "temperature"}}, {"probe": 9, "probe_age": 1800}, "probe_age"),
+        ({}, {"temperature": 9, "age": {"minutes": 30}}, "age"),
         (SENML, [{"n": ID, "v": 9, "bt": NOW, "age": 1800}], "age"),
         (SENML, [{"n": ID, "v": 9, "age": "30 min"}], "age"),
         ({}, {"temperature": 9, "meta": {"age_seconds": 1800}}, "meta"),
@@ -282,7 +287,7 @@ def test_a_value_with_an_age_is_not_taken_for_the_present(tmp_path, settings, do
 @pytest.mark.parametrize(
     ("other", "age_s"),
     [
-        *(({key: 900}, 0) for key in ("fix_age", "max_age", "age_days", "average", "age_ms")),
+        *(({key: 900}, 0) for key in ("fix_age", "battery_age", "max_age", "age_days", "average", "age_ms")),
         *(({"age": age}, 0) for age in (0, 45, -30, None, "new", "45 s", "PT45S", "900ms")),
         ({"gps": {"lat": 53, "age": 900}}, 0),
         ({"time": OLD, "age": 1800}, 1800),
@@ -331,3 +336,25 @@ def test_a_senml_time_as_text_with_no_zone_also_waits_for_that(tmp_path):
 def test_the_latest_value_of_a_slow_device_may_be_a_period_old(tmp_path, age, counts):
     receiver = receiver_of(tmp_path, timing=Timing(150, 150))
     assert bool(parse(receiver, {"temperature": 9, "age": age}).readings) == counts
+
+
+@pytest.mark.parametrize(
+    ("stray", "declared", "value", "age_s"),
+    [
+        ({"multiplier": 2}, {"fields": {"temperature": {"kind": "temperature", "scale": 2}}}, 20, 0),
+        ({"mode": 1}, {"fields": {"temperature": {"kind": "temperature", "unit": "°F"}}}, -12.22, 0),
+        ({"time": NOW, "envelope": {"timestamp": NOW - 30}}, {"time": "envelope.timestamp"}, 10, 30),
+    ],
+    ids=["scale", "unit", "time"],
+)
+def test_a_word_that_is_no_known_sign_counts_as_if_harmless_until_a_setting_says_what_it_means(
+    tmp_path, stray, declared, value, age_s
+):
+    """A limit. Two devices send this one message, and only one means its temperature by that word.
+
+    The other means its pulse counter, its fan, or when it woke.
+    """
+    message = {"temperature": 10} | stray
+    plain, told = receiver_of(tmp_path / "plain"), receiver_of(tmp_path / "told", **declared)
+    assert values_in(parse(plain, message)) == {"temperature": (10, 0)}
+    assert values_in(parse(told, message)) == {"temperature": (value, age_s)}

@@ -230,6 +230,12 @@ def _calendars(heeded: list[_Leaf]) -> list[tuple[Keys, list[int]]]:
 def _age_unit_s(keys: Keys, read: Collection[str]) -> float:
     """Zero unless it may be the values' age. One in an object such as `gps` is not."""
     *outer, name = names_in(keys) or [""]
+    if outer and unread.age_unit_s(whole := f"{outer[-1]}_{name}") and unread.age_unit_s(outer[-1]):
+        outer, name = outer[:-1], whole
+    subject, age, unit = "_".join(headings.words_of(name)).rpartition("_age")
+    is_read = any(headings.words_of(subject) == headings.words_of(each) for each in read)
+    if subject and (is_read or any(headings.is_name_of(kind, subject) for kind in headings.KIND_NAMES)):
+        name = age + unit
     return unread.age_unit_s(name) if all(each in read or is_description(each) for each in outer) else 0.0
 
 

@@ -180,7 +180,7 @@ class StatedUnits:
         if unit.is_system:
             return unit.text == "°F" and signs.is_sign("", "imperial", kind)
         name = "_".join(names_in(unit.keys[max(0, unit.depth - 1) :]))
-        if fits(kind, unit.text):
+        if fits(kind, unit.text) or (fits(kind, "dB") and unit.text.lower().startswith("db")):
             return signs.is_sign(f"{name}_unit", unit.text, kind, is_high)
         is_above = unit.keys[: unit.depth] == keys[:-1][: unit.depth]
         is_unknown = not (unit.subject or unit.sure or is_unit(unit.text))
