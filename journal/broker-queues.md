@@ -28,8 +28,19 @@ A scout with another name tries marks first. So a broker that hangs up on a forb
 | A mark sent after connecting | Not enough. The first messages in flight have already made room for it |
 | The usual rate times the absence | Not built. A power cut that also stops the devices would raise a false alarm |
 | The broker's count of dropped messages | Not built. It counts every client's |
-| A will, at the head of the queue, for brokers that drop the oldest | Not built. No will is sent after a takeover or a broker's crash, so its absence shows nothing |
-| A length near 1,000 | Kept for those brokers, and where marks are forbidden. It is a guess |
+| A will, at the head of the queue, for brokers that drop the oldest | Chosen too. A scout sends it after a clean stop. No will need follow a takeover or a broker's crash, so a missing one counts only beside 10 queued messages, or 100 if the gateway outlived the connection |
+| A mark published just before disconnecting | Not built. It would be in flight, and a broker need not drop from there |
+| Filling a scout's queue, to measure the limit | Not built. It costs as many messages as the backlog, and limits can differ by client |
+| A length near 1,000 | Kept for what comes before the will, and where marks are forbidden. It is a guess |
+
+A broker that names its clients by their user gives the scout the session. What the scout is sent made room for its mark, so no overflow was named, even at 1,000.
+The scout now fills that room first. Live messages can then be dropped from a queue that is within 20 of its limit, until the session connects.
+
+## A bridge's slow replay
+
+The doubt outlasted 30 s only for 1.5 times the usual traffic, so a link that was 15 to 45% faster than its devices had messages counted that were 86 s old or more. The factor is now 1.1.
+So that more devices do not keep the doubt up for ten times the outage, it also ends once twice the outage's usual messages have come beside the usual ones.
+A link that is no faster than its devices gives the times of a bridge that kept no queue. To withhold there would be to withhold for ever, so that is a limit.
 
 ## What failed
 

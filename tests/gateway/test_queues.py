@@ -11,7 +11,7 @@ import pytest
 import uvloop
 from paho.mqtt.client import CallbackAPIVersion, Client
 
-from tests.gateway.broker import Mosquitto, needs_mosquitto
+from tests.gateway.broker import Mosquitto, needs_mosquitto, needs_rabbitmq
 from tests.gateway.centre import Centre, until
 from tests.gateway.listening import SOURCE, gateway_of, is_drained, subscribed
 from tests.gateway.pole import Pole
@@ -20,6 +20,7 @@ from vicinal.gateway.inputs import interpreter, mqtt, mqtt_link, queue_watch, qu
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.mqtt_link import Link
 from vicinal.gateway.inputs.prober import Prober
+from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.queues import Queue, Queues
 
 pytestmark = pytest.mark.live
@@ -236,6 +237,122 @@ def test_a_queue_that_overflows_while_the_gateway_is_stalled_is_named(centre, tm
         uvloop.run(story(broker))
 
 
+async def die(centre, broker, monkeypatch, unheard=()):
+    """Like `use`, but the gateway falls silent. Messages are `unheard` until its connection breaks."""
+
+    async def break_off(link):
+        await asyncio.to_thread(link.client.loop_stop)
+        if unheard:
+            broker.publish("city/g/a", *unheard)
+        link.client.socket().close()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Link, "disconnect", break_off)
+        patch.setattr(QueueWatch, "part", lambda _: asyncio.sleep(0))
+        await use(centre, broker)
+    await asyncio.sleep(0.5)  # The broker notices.
+
+
+@needs_rabbitmq
+@pytest.mark.xdist_group("rabbitmq")
+@pytest.mark.parametrize("dies", [False, True], ids=["stopped", "dead"])
+@pytest.mark.parametrize(("sent", "is_named"), [(40, False), (80, True)])
+def test_a_queue_that_dropped_its_oldest_messages_is_named(
+    rabbitmq, centre, monkeypatch, dies, sent, is_named
+):
+    broker = rabbitmq.short
+
+    async def story():
+        await (die(centre, broker, monkeypatch) if dies else use(centre, broker))
+        broker.publish("city/g/a", *dated(sent))
+        for named in [True] * is_named, []:
+            async with gateway_of(centre, url=url_of(broker)) as core:
+                before = core.dropped()
+                await subscribed(broker, core)
+                await (until(core.dropped) if named else asyncio.sleep(1.5))
+                assert [queues.OVERFLOWED in each for each in core.dropped() if each not in before] == named
+                assert (core.counters["readings"] == sent) != is_named or not named
+
+    uvloop.run(story())
+
+
+@pytest.mark.parametrize(
+    ("is_own", "length", "is_named"),
+    [(False, 5, False), (False, 50, True), (True, 50, False), (True, 100, True)],
+)
+def test_a_broker_that_sent_no_will_is_not_blamed_for_a_queue_too_short_to_be_full(
+    tmp_path, monkeypatch, is_own, length, is_named
+):
+    """A gateway that outlived the connection may have seen the broker crash."""
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    queue = Queue(Queues(core), "host:1883", "vicinal0", "city/#")
+    queue.note(is_used=True)
+    queue.expect_will(b"old")
+    queue = queue if is_own else Queue(Queues(core), "host:1883", "vicinal0", "city/#")
+    queue.expect_will(b"new")
+    for _ in range(2):
+        queue.check_wills(length, but=b"new")
+    assert [each[:2] for each in core.dropped()] == ["1 "] * is_named and queue.known.wills == (b"new",)
+
+
+@pytest.fixture
+def packets(monkeypatch):
+    """Those of devices, as the gateway gets them."""
+    found, receive = [], mqtt.Subscriber._receive
+
+    async def noting(self, connection, message, came_s):
+        if message.topic == "city/g/a":
+            found.append((message.payload, message.qos, message.retain, message.dup))
+        await receive(self, connection, message, came_s)
+
+    monkeypatch.setattr(mqtt.Subscriber, "_receive", noting)
+    return found
+
+
+@needs_rabbitmq
+@pytest.mark.xdist_group("rabbitmq")
+def test_a_queue_that_dropped_only_what_came_before_the_will_is_like_devices_that_sent_less(
+    rabbitmq, tmp_path, monkeypatch, packets
+):
+    """A limit. The will and the scout's mark take two places."""
+    broker, kept, seen = rabbitmq.short, rabbitmq.SHORT - 2, []
+    messages = dated(kept + 5)
+
+    async def story(centre, unheard):
+        await die(centre, broker, monkeypatch, unheard)
+        broker.publish("city/g/a", *messages[5:])
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await until(lambda: core.counters["readings"] >= kept)
+            await asyncio.sleep(1.5)  # A further mark comes back.
+            return packets.copy(), core.counters["readings"], core.dropped()
+
+    for unheard in messages[:5], []:
+        packets.clear()
+        seen.append(uvloop.run(story(Centre(tmp_path / str(len(unheard)), Timing(1, 1)), unheard)))
+    assert seen[0] == seen[1] and seen[1][1:] == (kept, [])
+
+
+@needs_mosquitto
+def test_without_marks_an_overflow_is_like_devices_that_sent_less(tmp_path, packets):
+    """A limit, but for the notice that asks for marks."""
+    messages, seen = dated(150), []
+
+    async def story(centre, broker, sent):
+        await use(centre, broker)
+        broker.publish("city/g/a", *messages[:sent])
+        async with gateway_of(centre, url=url_of(broker)) as core:
+            await until(lambda: core.counters["readings"] >= 120 and "unchecked" in core.notices.current())
+            await subscribed(broker, core)
+            return packets.copy(), core.counters["readings"], core.dropped()
+
+    for limit, sent in (120, 150), (1000, 120):
+        packets.clear()
+        (folder := tmp_path / str(limit)).mkdir()
+        with mosquitto(folder, False, f"max_queued_messages {limit}") as broker:
+            seen.append(uvloop.run(story(Centre(folder, Timing(1, 1)), broker, sent)))
+    assert seen[0] == seen[1] and seen[1][1:] == (120, [])
+
+
 @pytest.mark.parametrize(("place", "is_named"), [(900, False), (1000, True), (1001, False)])
 def test_a_queue_of_just_the_usual_length_may_have_dropped_its_oldest(tmp_path, monkeypatch, place, is_named):
     core = Pole(tmp_path, monkeypatch, Timing()).core
@@ -363,20 +480,28 @@ def test_more_twins_than_can_be_remembered_leave_a_doubt_that_outlasts_a_restart
 
 
 @needs_mosquitto
-def test_a_queue_is_kept_by_a_broker_that_names_its_clients_by_their_user(centre, tmp_path):
+@pytest.mark.parametrize(("limit", "sent"), [(1000, 60), (1000, 1100), (50, 80)])
+def test_a_queue_is_kept_and_checked_at_a_broker_that_names_its_clients_by_their_user(
+    centre, tmp_path, limit, sent
+):
     """The scout then connects to the session itself."""
 
     async def story(broker):
         url = url_of(broker).replace("//", "//pole@")
         async with gateway_of(centre, url=url) as core:
             await subscribed(broker, core)
-        broker.publish("city/g/a", *dated(60))
+        broker.publish("city/g/a", *dated(sent))
         async with gateway_of(centre, url=url) as core:
-            await until(lambda: core.counters["readings"] == 60 or core.dropped())
+            if sent > limit:
+                await until(core.dropped)
+                return
+            await until(lambda: core.counters["readings"] == sent or core.dropped())
             await asyncio.sleep(1)  # A further mark comes back.
             assert not core.dropped()
 
-    with Mosquitto(tmp_path, more=["use_username_as_clientid true"]) as broker:
+    with Mosquitto(
+        tmp_path, more=["use_username_as_clientid true", f"max_queued_messages {limit}"]
+    ) as broker:
         broker.user = "devices"
         uvloop.run(story(broker))
 

@@ -3,8 +3,12 @@
 Before a session connects, a *scout* with another name sends one ahead. The scout learns whether the broker
 permits marks, and bears the hang-up if it does not. And a queue that is full then drops that mark.
 
+A full queue may drop its oldest messages instead. So the session's *will* is a mark too, which heads the
+queue once the connection has broken. After a clean stop, a scout sends it.
+
 A broker may name clients by their user, and so give the scout the session itself. So the scout must not ask
-for a clean session, acknowledge a message, or touch the session's subscriptions.
+for a clean session, acknowledge a message, or touch the session's subscriptions. What it is sent makes room
+in the queue, so it fills that before it sends its mark.
 """
 
 import secrets
@@ -52,11 +56,11 @@ def scout_name(client_id: str) -> str:
 class Scout:
     """Sends one mark to `topic`, and then one to itself, by a `client` that is yet to connect."""
 
-    def __init__(self, client: Client, topic: str) -> None:
-        self.mark, self._client, self._topic = new_mark(), client, topic
+    def __init__(self, client: Client, topic: str, mark: bytes | None = None) -> None:
+        self.mark, self._client, self._topic = mark or new_mark(), client, topic
         self._echo, self._echo_topic, self._packet = new_mark(), f"{topic}-scout", 0
-        self._accepted = self._confirmed = self._echoed = False
-        self._until_s = 0.0
+        self._accepted = self.is_confirmed = self._echoed = False
+        self._until_s, self._taken = 0.0, 0
         client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
         client.on_publish, client.on_message = self._on_publish, self._on_message
 
@@ -65,7 +69,9 @@ class Scout:
         with suppress(OSError):
             self._client.connect(host, port)
             self._allow(STEP_S)
-            while is_wanted() and time.monotonic() < self._until_s and not (self._confirmed and self._echoed):
+            while (
+                is_wanted() and time.monotonic() < self._until_s and not (self.is_confirmed and self._echoed)
+            ):
                 if self._client.loop(0.05) != MQTTErrorCode.MQTT_ERR_SUCCESS:
                     break
             self._client.disconnect()
@@ -85,15 +91,18 @@ class Scout:
             self._allow(0)
         else:
             self._allow(STEP_S)
+            for _ in range(self._taken):
+                client.publish(self._topic, new_mark(), qos=1)
             self._packet = client.publish(self._topic, self.mark, qos=1).mid
             client.publish(self._echo_topic, self._echo)
 
     def _on_publish(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
         if packet == self._packet:
-            self._confirmed = True
+            self.is_confirmed = True
             self._allow(ECHO_S)
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
+        self._taken += message.qos > 0
         if message.payload == self._echo:
             self._echoed = True
             self._allow(ECHO_S)

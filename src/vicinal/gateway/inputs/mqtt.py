@@ -102,7 +102,10 @@ class Subscriber:
             for task in self._loops:
                 task.cancel()
             self._link.room.release()
+            was_open = self._link.connection.open
             await self._link.disconnect()
+            if was_open and not failure:
+                await self._watch.part()
 
     async def _drain(self, former: "Subscriber") -> None:
         while not self._link.connection.subscribed:  # From then on, a message that both match has a twin.

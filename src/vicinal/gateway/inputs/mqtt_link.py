@@ -47,6 +47,8 @@ HANGUPS_MAX = 2
 DRAINED_S = 5.0
 """Without a mark, a former session is given up after this long a quiet."""
 SCOUT_GAP_S = 60.0
+PARTING_S = 0.5
+"""A stop waits this long for the broker to take the will."""
 _Event = Callable[[], Awaitable[None] | None]
 
 
@@ -73,6 +75,9 @@ class Connection:
     """The one that subscribes to its marks."""
     ahead: bytes | None = None
     """The scout's mark, if the queue should have it."""
+    will: bytes | None = None
+    length: int = 0
+    """Of its queue, up to the scout's mark, unless that is already known to have overflowed."""
     is_judged: bool = False
     """Whether its queue has been, or will be, checked for an overflow."""
     repeats: int = 0
@@ -107,6 +112,7 @@ class Listener(Protocol):
     def subscribed(self, connection: Connection) -> None: ...
     def marks_subscribed(self, connection: Connection, granted: bool) -> None: ...
     def answered(self, connection: Connection, packet: int, came_s: float) -> None: ...
+    def disconnecting(self, connection: Connection) -> None: ...
 
 
 class Link:
@@ -138,6 +144,9 @@ class Link:
         """Whether its request for bridges' states awaits an answer, and how often a connection ended so."""
         self.may_mark, self._scouted_s = False, -math.inf
         self._ahead: bytes | None = None
+        self._will: bytes | None = None
+        self._is_will_refused = False
+        """Whether the last attempt failed, perhaps as the broker takes no will from this session."""
         self._has_scouted = False
         """Whether the next connection already has its mark `_ahead`."""
         self._drops, self.closed, self._refused, self.wide = 0, False, False, False
@@ -180,12 +189,23 @@ class Link:
         """Blocks. Learns whether the broker passes on marks, and returns the one that it has."""
         if not self.may_mark and elapsed_s() < self._scouted_s + SCOUT_GAP_S:
             return None
-        client = self._new_client(marks.scout_name(self._name), clean_session=False, manual_ack=True)
-        scout = marks.Scout(client, self.marks_topic)
+        scout = self._new_scout()
         passed = scout.run(self._broker.host, self._broker.port, lambda: not self.closed)
         if passed is not None:
             self.may_mark, self._scouted_s = passed, elapsed_s()
         return scout.mark if passed else None
+
+    def _new_scout(self, mark: bytes | None = None) -> marks.Scout:
+        client = self._new_client(marks.scout_name(self._name), clean_session=False, manual_ack=True)
+        return marks.Scout(client, self.marks_topic, mark)
+
+    async def send_will(self, will: bytes) -> bool:
+        """Returns whether the broker has it. No exit waits for the thread, which a hung broker can hold."""
+        scout, until_s = self._new_scout(will), elapsed_s() + PARTING_S
+        arguments = self._broker.host, self._broker.port, lambda: elapsed_s() < until_s
+        (thread := threading.Thread(target=scout.run, args=arguments, daemon=True)).start()
+        await asyncio.to_thread(thread.join, PARTING_S)
+        return scout.is_confirmed
 
     def use_marks(self, connection: Connection) -> None:
         if self.may_mark:
@@ -216,6 +236,8 @@ class Link:
         client.loop_start()
 
     async def disconnect(self) -> None:
+        if self.connection.open:
+            self._listener.disconnecting(self.connection)
         self.client.on_disconnect = self.client.on_connect = None
         self.client.disconnect()
         with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
@@ -268,10 +290,21 @@ class Link:
     def _tell(self, trouble: str) -> None:
         self._notify("broker", f"the MQTT broker at {self.address} {trouble}")
 
-    def _on_pre_connect(self, *_: Any) -> None:
+    def _on_pre_connect(self, client: Client, *_: Any) -> None:
         if not self._has_scouted:
             self._ahead = self.scout()
         self._has_scouted = False
+        client.will_clear()
+        self._will = (
+            marks.new_mark() if self._ahead and self._may_use_marks and not self._is_will_refused else None
+        )
+        if self._will:
+            client.will_set(self.marks_topic, self._will, qos=1)
+
+    @property
+    def _may_use_marks(self) -> bool:
+        """A broker may allow the scout more than the session."""
+        return self.may_mark and self._drops < DROPS_MAX
 
     def _on_connect_fail(self, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
@@ -288,11 +321,16 @@ class Link:
             return
         freshness = Freshness(elapsed_s(), resumed := flags.session_present)
         self.connection = connection = Connection(
-            freshness, elapsed_s(), wide=self.wide, resumed=resumed, stopped_s=self._stopped_s
+            freshness,
+            elapsed_s(),
+            wide=self.wide,
+            resumed=resumed,
+            stopped_s=self._stopped_s,
+            will=self._will,
         )
         self._asking, self.hangups = False, self.hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
-        if self.may_mark and self._drops < DROPS_MAX:  # A broker may allow the scout more than the session.
+        if self._may_use_marks:
             self.use_marks(connection)
         self._pass(partial(self._listener.opened, connection, self._ahead))
         self._pass(self._attempted.set)
@@ -326,6 +364,7 @@ class Link:
 
     def _on_disconnect(self, *_: Any) -> None:
         connection, refused, self._refused = self.connection, self._refused, False
+        self._is_will_refused = bool(self._will) and not (connection.open or self._is_trial)
         if not self._is_trial:
             self._stopped_s = -math.inf
         if connection.open:

@@ -54,6 +54,8 @@ class QueueWatch:
 
     def marks_subscribed(self, connection: Connection, granted: bool) -> None:
         self.queue.note(has_marks=granted, ahead=self.queue.known.ahead if granted else ())
+        if granted and connection.will and connection.open:
+            self.queue.expect_will(connection.will)
         if connection.prober and not granted:
             connection.prober.may_mark = False
             connection.freshness.forget_marks()
@@ -68,19 +70,34 @@ class QueueWatch:
         freshness = connection.freshness
         if mark == connection.ahead:
             connection.ahead = None  # Overlapping topics may bring it twice.
-            self.queue.ended_at(freshness.received - connection.repeats)
+            if not self.queue.ended_at(freshness.received - connection.repeats):
+                connection.length = freshness.received
         self.queue.passed(mark)
         if freshness.came_back(mark) and connection.open and not self._link.narrow.is_set():
             self.queue.dropped_a_mark()
+            connection.length = 0
         self._judge_queue(connection)
 
     def _judge_queue(self, connection: Connection) -> None:
+        if connection.is_live and connection.open:
+            self.queue.check_wills(connection.length, but=connection.will)
         if not connection.is_judged and (length := connection.freshness.backlog) is not None:
             connection.is_judged = True
             self.queue.seemed_to_hold(length - connection.repeats)
             if length >= LEAST_LIMIT and not self._link.may_mark:
                 text = f"kept about {length} messages, and may have dropped others if that is its limit"
                 self._advise_marks("unchecked", text)
+
+    def disconnecting(self, connection: Connection) -> None:
+        if connection.will:
+            self.queue.passed(connection.will)
+
+    async def part(self) -> None:
+        """Call it after a clean disconnection, for which the broker sends no will."""
+        known, will = self.queue.known, marks.new_mark()
+        is_needed = known.is_used and known.has_marks and not self._link.connection.leaving
+        if is_needed and await self._link.send_will(will):
+            self.queue.expect_will(will)
 
     def _advise_marks(self, topic: str, trouble: str) -> None:
         remedy = f"let this gateway write and read {marks.filter_for(self._own.topic)}"

@@ -13,6 +13,8 @@ USUAL_LIMIT = 1000
 """Of a queue's length, in Mosquitto, EMQX, HiveMQ and VerneMQ."""
 LEAST_LIMIT = 100
 """Mosquitto 1 had this one."""
+SHORTEST = 10
+"""No shorter queue is taken for full."""
 NEARLY = 3
 AHEAD_MAX = 16
 _RAISE = "raise its limit (max_queued_messages in Mosquitto), or give each gateway its own topic"
@@ -34,6 +36,8 @@ class _Known(msgspec.Struct, frozen=True):
     """Whether it has subscribed to its marks."""
     ahead: tuple[bytes, ...] = ()
     """The scouts' marks that have yet to come back. A connection can end before it finds one missing."""
+    wills: tuple[bytes, ...] = ()
+    """Those of its connections, until they come back."""
 
 
 class Queues:
@@ -57,6 +61,7 @@ class Queue:
 
     def __init__(self, queues: Queues, address: str, client_id: str, topic: str) -> None:
         self._queues, self._key, self._name = queues, f"{address} {client_id}", f"{address} {topic[:40]!r}"
+        self._own_wills = set[bytes]()
 
     @property
     def known(self) -> _Known:
@@ -80,17 +85,39 @@ class Queue:
         return self.known.ahead
 
     def passed(self, mark: bytes) -> None:
-        self.note(ahead=tuple(each for each in self.known.ahead if each != mark))
+        ahead, wills = (
+            tuple(each for each in own if each != mark) for own in (self.known.ahead, self.known.wills)
+        )
+        self.note(ahead=ahead, wills=wills)
+
+    def expect_will(self, will: bytes) -> None:
+        self._own_wills = self._own_wills.intersection(self.known.wills) | {will}
+        self.note(wills=(*self.known.wills[: AHEAD_MAX - 1], will))
+
+    def check_wills(self, length: int, but: bytes | None) -> None:
+        """Call it once a queue of this length is read. `but` is the will of the connection that read it.
+
+        A broker that crashes sends no will, and may have ended a connection that this process outlived.
+        """
+        missing = set(self.known.wills) - {but}
+        least = LEAST_LIMIT if missing <= self._own_wills else SHORTEST
+        if missing and length >= least and self.known.is_used:
+            self._tell(OVERFLOWED)
+        self.note(wills=tuple(each for each in self.known.wills if each == but))
 
     def dropped_a_mark(self) -> None:
         if self.known.is_used:
             self._tell(OVERFLOWED)
         self.note(ahead=())
 
-    def ended_at(self, length: int) -> None:
-        """The scout's mark had this place. A full queue that drops its oldest messages still takes that."""
-        if USUAL_LIMIT - NEARLY < length <= USUAL_LIMIT:
+    def ended_at(self, length: int) -> bool:
+        """The scout's mark had this place. Returns whether the queue seems to have dropped its oldest.
+
+        That needs no will, which comes only once the broker has given up the connection.
+        """
+        if seems_full := USUAL_LIMIT - NEARLY < length <= USUAL_LIMIT:
             self._tell(OVERFLOWED)
+        return seems_full
 
     def seemed_to_hold(self, length: int) -> None:
         """For a queue that no mark could check. The count includes what was published while it was read."""
