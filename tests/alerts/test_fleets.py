@@ -320,9 +320,11 @@ def test_a_second_microphone_that_is_heard_late_bears_out_the_first():
 
 def test_four_gateways_that_fail_alike_at_once_are_taken_for_the_air():
     """A limit: sensors that a fire saturates send the same readings."""
-    fleet = Fleet(gateways=24)
-    fleet.run(15, 10)
-    fleet.run(15, np.where(fleet.gateway < 4, 999.9, 10))
+    fleet, fire = Fleet(gateways=24), Fleet(gateways=24)
+    for each, level in (fleet, 999.9), (fire, np.minimum(np.linspace(1200, 3000, len(fire.gateway)), 999.9)):
+        each.run(15, 10)
+        each.run(15, np.where(each.gateway < 4, level, 10))
+    assert fleet.sent == fire.sent and fire.story() == ["warned", "opened"]
     assert fleet.story() == ["warned", "opened"] and not len(fleet.summary.suspects.row)
 
 

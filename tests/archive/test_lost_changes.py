@@ -10,7 +10,7 @@ from tests.admin.editing import decide, proposed, write
 from tests.archive.keeper import CELL, Keeper, window_at
 from tests.archive.lone import Lone, block, queried
 from tests.archive.past import MIDNIGHT_S, Past
-from vicinal.admin import apply
+from vicinal.admin import apply, exchange
 from vicinal.admin.exchange import refuse_archived_change
 from vicinal.admin.request import Request
 from vicinal.archive import encoding, lost_changes
@@ -18,7 +18,7 @@ from vicinal.archive.archiver import Horizons
 from vicinal.archive.progress import Progress
 from vicinal.archive.sql import contents
 from vicinal.archive.take_up import TakeUp
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.settings.configuration import Mute
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN, Timing
 from vicinal.node.messages.cluster import News
@@ -32,6 +32,7 @@ EVERYTHING = "SELECT count(*), bit_xor(hash(each)) FROM (SELECT * EXCLUDE versio
 LATER = window_at(-0.1)
 RECUT, NOW = MIDNIGHT_S + SPAN + 5, MIDNIGHT_S + 3 * HOUR_S
 """Windows of a `Past`, which last a second."""
+WAITS_FOR_FLOOR = {"has_copied": True, "caught_up": False}
 
 
 def built_under(name, window):
@@ -169,6 +170,26 @@ def test_with_the_store_down_a_restore_that_lost_a_change_is_like_one_that_lost_
     site.settle()
     assert said_after_restore() == harmless and harmless[0] is False
     assert site.settle().archiving.awaits_change()
+
+
+def test_nodes_that_wait_for_a_floor_take_no_change_until_they_have_read_the_store(past, monkeypatch):
+    async def call_all(*_):
+        return {"n1": News(0, 0, None, awaits_store=take_up.awaits_store())}
+
+    async def check():
+        client = SimpleNamespace(site=past.site, call_all=call_all, access=SimpleNamespace(revision=0))
+        await refuse_archived_change(client, await call_all())
+
+    monkeypatch.setattr(exchange, "LOOK_S", exchange.LOOK_PAUSE_S)
+    lone = Lone(past, "n1", NOW, restored=True)
+    take_up, voting = lone.take_up, lone.replica.voting
+    with monkeypatch.context() as patch:
+        patch.setattr(lone.replica, "voting", SimpleNamespace(**vars(voting) | WAITS_FOR_FLOOR))
+        with pytest.raises(Unavailable, match=r"cannot read the archive.*--accept-loss"):
+            past.run(check())
+    lone.archive()
+    monkeypatch.setattr(lone.replica, "voting", SimpleNamespace(**vars(voting) | WAITS_FOR_FLOOR))
+    past.run(check())
 
 
 def test_a_change_is_still_awaited_once_the_store_is_down(site):
