@@ -10,7 +10,6 @@ from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, ope
 from vicinal.alerts.judging.corrections import corrected_verdicts
 from vicinal.alerts.judging.verdicts import Judge
 from vicinal.alerts.state import Correction, Level, Verdict, decode
-from vicinal.core.timing import Timing
 
 VAGUE = {"mean": 30, "sd": 20, "observed": 0.5}
 
@@ -189,21 +188,6 @@ def test_a_spell_in_windows_that_were_filled_in_afterwards_is_announced():
         cell.commit(cell.build(window, mean=40 if 10 <= window - START < 20 else 20))
     assert not open_alerts(cell.run(10))
     assert (spells(cell), len(corrections(cell))) == ([(10, 19)], 1)
-
-
-WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new block carries a correction")
-
-
-@pytest.mark.parametrize("windows", [pytest.param(0, marks=WAITS), 1])
-def test_a_hazard_in_a_missed_minute_is_told_within_30_s(windows):
-    cell = Cell((edit(HEAT, average_s=60, duration_s=0),), town(timing=Timing(60)))
-    cell.run(5)
-    cell.window += 1
-    cell.run(1)
-    cell.commit(cell.build(START + 5, mean=40))
-    for _ in range(windows):
-        cell.run(1)
-    assert spells(cell) == [(5, 5)]
 
 
 def test_a_correction_waits_for_the_record_of_an_alert_but_not_for_ever():

@@ -355,6 +355,39 @@ async def test_a_notice_names_its_sensors_and_only_corrections_that_are_news_are
 
 
 @with_webhook
+async def test_a_hazard_in_missed_windows_is_sent_before_the_next_close_and_only_once(hook, nodes):
+    cell = nodes.cell
+    nodes.start(0, 1)
+    first = cell.run(5).window + 1
+    cell.window += 4
+    cell.run(4)
+    for window in range(first, first + 4):
+        cell.commit(cell.build(window, mean=40))
+    await nodes.all_know(hook, 1)
+    assert hook.accepted[0]["correction"]["now"] == "over" and not cell.records()
+    cell.run(10)
+    await asyncio.sleep(3 * INTERVALS.resend_s)
+    assert [message["key"] for _, message in hook.tries] == [link.record.id for link in cell.records()]
+
+
+@with_webhook
+async def test_so_is_one_in_a_window_whose_first_proposal_was_lost(hook, nodes):
+    cell = nodes.cell
+    nodes.start(0)
+    first = cell.run(5).window + 1
+    for window in range(first, first + 3):
+        cell.build(window)
+    cell.window += 3
+    assert not any(first for first, _ in cell.run(1).gaps)
+    await asyncio.sleep(INTERVALS.resend_s)
+    cell.run(5)
+    for window in range(first, first + 3):
+        cell.commit(cell.build(window, mean=40))
+    await nodes.all_know(hook, 1)
+    assert hook.accepted[0]["correction"]["now"] == "over" and not cell.records()
+
+
+@with_webhook
 async def test_the_webhooks_watchdog_comes_only_while_windows_are_published(hook, nodes):
     nodes.settings = edit(nodes.settings, webhook_watchdog_s=60)
     nodes.cell.run(3)

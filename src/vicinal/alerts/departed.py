@@ -32,5 +32,4 @@ def owed_corrections(
 
 def contradicts(one: Correction, other: Correction) -> bool:
     """Whether they give a window of one track different verdicts."""
-    same_track = (one.rule, one.district) == (other.rule, other.district)
-    return same_track and one.now != other.now and one.first <= other.last and other.first <= one.last
+    return one.now != other.now and one.overlaps(other)

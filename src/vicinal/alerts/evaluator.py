@@ -27,6 +27,7 @@ from vicinal.alerts.loader import Loader
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.retracted import Carrier
 from vicinal.alerts.state import (
+    EARLY_LEVEL,
     LOADED,
     Alert,
     Correction,
@@ -189,6 +190,8 @@ class Evaluator:
         untold = out_of_turn and (state.judged["verdict"] == Verdict.OVER.value).any()
         if untold or may_differ(summary, state):
             reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
+        for each in state.early if is_new else ():
+            reviews.touch(each.first, each.last, max(window, self._newest), urgent=True)
 
     def review(self, for_s: float = math.inf) -> None:
         """Works between windows. The first calls read the history, and later ones look for corrections."""
@@ -251,7 +254,7 @@ class Evaluator:
             behind=max(self._newest - window, 0),
         )
         if not state.live:
-            return encode(state, level)
+            return encode(self._with_early(summary, state, self._tracks, level), level)
         missed = window <= self._newest or self._missed(window)
         epoch, gaps = self._epoch(window)
         resumed = max([self._merger.resumed, epoch, *(end for _, end in gaps)])
@@ -285,7 +288,7 @@ class Evaluator:
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
         if missed:  # An ending that is not held may have been told, so its block is never void.
             void = self._merger.void(window, self._proposed) if self._holds_endings else None
-            return encode(replace(state, void=void), level)
+            return encode(self._with_early(summary, replace(state, void=void), tracks, level), level)
         settled = (replace(each, trigger=None, version=0) for each in kept)
         return encode(replace(state, tracks=tuple(settled)), level)
 
@@ -462,6 +465,35 @@ class Evaluator:
     def _findings(self, reviews: Reviews) -> list[Finding]:
         unread = self._loader.unread if self._loader else range(0)
         return reviews.review_urgent(self._newest, unread.stop if unread else -FOREVER, self.review_until_s)
+
+    def _with_early(self, summary: Summary, state: State, tracks: Mapping[Key, Track], level: int) -> State:
+        """A filled-in block's state, with the hazards of its gap if it is the last of that to come."""
+        if level < EARLY_LEVEL or not self._reviews or not 0 < state.behind <= LOOK_BACK_WINDOWS:
+            return state
+        self._pull(self._newest + 1)
+        gap = self._gap_closed_by(state.window)
+        told = (self._recent.told(window) for window in gap)
+        verdicts = [state.judged["verdict"], *(each.verdicts for each in told if each)]
+        if not gap or not any((each == Verdict.OVER.value).any() for each in verdicts):
+            return state
+        whole = dataclasses.replace(summary, alerts=encode(state))
+        early = self._reviews.preview(whole, tracks, gap, self._newest, self.review_until_s)
+        return replace(state, early=tuple(early))
+
+    def _gap_closed_by(self, window: int) -> range:
+        """The recent filled-in windows around this one, or none while one of them or a later one lacks."""
+
+        def is_published_in_turn(at: int) -> bool:
+            told = self._recent.told(at)
+            return told is not None and at not in self._filled and not told.filled.any()
+
+        newest, oldest = self._newest, self._newest - LOOK_BACK_WINDOWS
+        first = max(filter(is_published_in_turn, range(oldest, window)), default=oldest) + 1
+        end = min(filter(is_published_in_turn, range(window + 1, newest)), default=newest)
+        lacks = self._recent.lacks(window, max(window - first, 0)) or self._recent.lacks(
+            newest + 1, newest - window
+        )
+        return range(0) if lacks or self._recent.told(window) else range(min(first, window), end)
 
     def _missed_hazards(self, reviews: Reviews, window: int) -> list[Finding]:
         """The corrections that cannot wait for a checkpoint, which needs the rest of their gap filled in.

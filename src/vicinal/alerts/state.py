@@ -21,8 +21,9 @@ from vicinal.core.errors import Damaged
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.settings.rules import AT, SUSPECT
 
-FORMAT, CALENDAR_FORMAT, PLAIN_FORMAT = 6, 5, 4
-"""Those of levels 3, 2 and 1. Below level 3, a state none of whose rules has a calendar is in the last."""
+EARLY_FORMAT, FORMAT, CALENDAR_FORMAT, PLAIN_FORMAT = 7, 6, 5, 4
+"""Those of levels 4 to 1. With nothing `early` a state is in 6, and below level 3 with no calendar in 4."""
+EARLY_LEVEL = 4
 CALENDAR_FIELDS, CALENDAR_TRACK_FIELDS = 19, 10
 """How many of a state's fields, and of a track's, the formats before 6 have."""
 SUSPECTS_MAX = 20
@@ -306,6 +307,11 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, tag=1):
         """A change between under and undecided, when nobody had been told of either, is only listed."""
         return self.supersedes or self.told != Level.NONE or Verdict.OVER in (self.was, self.now)
 
+    def overlaps(self, other: "Correction") -> bool:
+        """Whether they speak of some window of one track."""
+        same_track = (self.rule, self.district) == (other.rule, other.district)
+        return same_track and self.first <= other.last and other.first <= self.last
+
 
 class Trigger(msgspec.Struct, frozen=True, array_like=True):
     """The warning, opening or notice that a window calls for, whatever has been raised before it."""
@@ -435,7 +441,7 @@ class State(msgspec.Struct, frozen=True, array_like=True):
 
     window: int
     live: bool
-    """False if the window was filled in after later ones. It then has verdicts and nothing else."""
+    """False if the window was filled in after later ones. It then has only verdicts, and what is `early`."""
     rules: tuple[Terms, ...]
     verdicts: bytes
     """`JUDGED`, for each series."""
@@ -473,6 +479,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """Some old spans, of this cell or earlier ones, that owe this cell's districts no correction."""
     behind: int = 0
     """How many windows later its builder's newest live block was. Only a still later one can tell of it."""
+    early: tuple[Correction, ...] = ()
+    """The hazards in a gap that this block closes. They are sent at once, and a later block lists them."""
 
     @property
     def is_checkpoint(self) -> bool:
@@ -535,7 +543,10 @@ _DECODER, _DECODER_1 = msgspec.msgpack.Decoder(State), msgspec.msgpack.Decoder(_
 
 
 def encode(state: State, level: int = levels.NEWEST) -> bytes:
-    number, fields = FORMAT, msgspec.structs.asdict(state)
+    number, fields = EARLY_FORMAT, msgspec.structs.asdict(state)
+    if not state.early:
+        number = FORMAT
+        del fields["early"]
     if level < 3:
         number = CALENDAR_FORMAT if any(terms.calendar for terms in state.rules) else PLAIN_FORMAT
         fields["tracks"] = [msgspec.structs.astuple(each)[:CALENDAR_TRACK_FIELDS] for each in state.tracks]
@@ -547,7 +558,7 @@ def decode(data: bytes) -> State | None:
     """Decodes a block's alert state. None if it was published without alerts."""
     if not data or data == LOADED:
         return None
-    if not 1 <= data[0] <= FORMAT:
+    if not 1 <= data[0] <= EARLY_FORMAT:
         raise Damaged(f"the alert state has format {data[0]}, which needs a later release")
     try:
         body = zstandard.decompress(data[1:])

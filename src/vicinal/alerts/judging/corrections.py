@@ -4,11 +4,16 @@ A *review* judges a run of windows afresh, and compares each verdict with what h
 verdict, or a later correction. So the outcome does not depend on the order in which late data came, and
 reviewing twice does no harm. Each window is judged by the rules that it was published under. Every replica
 reviews, and the next live block announces what its builder found.
+
+A hazard in missed windows does not wait for that. The block that closes their gap has it in `State.early`.
+The live block then lists it under the same id, or takes back what has ceased to be true.
 """
 
+import heapq
 import math
 import time
 from collections.abc import Generator, Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import groupby, pairwise
@@ -50,6 +55,8 @@ WAIT_S_MAX = 600
 RUN_WINDOWS_MAX = 8640
 STEP_WINDOWS = 180
 """How many are reviewed between two live windows."""
+EARLY_MAX = 32
+"""How many early corrections are remembered for each track."""
 _ALERT = LEVELS.index(Level.ALERT)
 _LEVEL_AFTER = {Event.WARNED: LEVELS.index(Level.WARNING), Event.OPENED: _ALERT}
 
@@ -105,6 +112,11 @@ class _Told:
     sent: Bools
     """Whether such a correction was also sent."""
 
+    def awaits_listing(self, spell: slice) -> bool:
+        """Whether some of these windows have no correction, and the others' call them over."""
+        corrected = self.corrected[spell]
+        return not corrected.all() and bool((self.verdict[spell][corrected] == Verdict.OVER.value).all())
+
 
 class Reviewer:
     def __init__(
@@ -123,6 +135,8 @@ class Reviewer:
         for each in unlinked:
             self._unlinked.setdefault((each.rule, each.district), []).append(each)
         self._history, self._averages_s = history, averages_s
+        self._early: dict[Key, list[Correction]] = {}
+        self._unpublished: list[tuple[Summary, Layout]] = []
         self._retracted: dict[Key, list[tuple[Gap, Verdict]]] = {}
         for key, windows, verdict in (run for each in history.retracted() for run in each.verdicts):
             self._retracted.setdefault(key, []).append((windows, verdict))
@@ -216,11 +230,40 @@ class Reviewer:
 
     def note(self, state: State) -> None:
         """Drops the findings that have been announced, and reviews again those that others may overlap."""
+        self._note_early(state)
         announced = {link.record.id for link in state.records}
         for finding in [each for each in self.findings if self._news(each.correction) != each.after]:
             self.findings.remove(finding)
             if finding.correction.id not in announced:
                 self.touch(finding.correction.first, finding.correction.last, state.window, finding.urgent)
+
+    def _note_early(self, state: State) -> None:
+        for each in state.early:
+            if each not in (known := self._early.get(key := (each.rule, each.district), [])):
+                self._early[key] = [*known, each][-EARLY_MAX:]
+
+    def preview(
+        self, summary: Summary, first: int, last: int, newest: int, until_s: float
+    ) -> list[Correction]:
+        """The hazards in these windows that nobody has been told of, if `summary` joins those on the disk.
+
+        It is for a reviewer that has no other use. There are none if the monotonic clock passes `until_s`.
+        """
+        self._unpublished = [(summary, self._judge.layout)]
+        if any(time.monotonic() > until_s for _ in self._review(_Run(first, last, newest, newest), newest)):
+            return []
+        found = (each.correction for each in self.findings if each.correction.now == Verdict.OVER)
+        return [each for each in found if each.first <= last and first <= each.last and self._is_fresh(each)]
+
+    def _is_fresh(self, hazard: Correction) -> bool:
+        """Whether no correction has said otherwise. A review could not tell which of the two came last."""
+        track = self._tracks.get(key := (hazard.rule, hazard.district)) or Track(*key)
+        earlier = linked(
+            key, track.correction_heads, Correction, hazard.first, partial(records_in, self._history)
+        )
+        with suppress(Unavailable):
+            return all(each.now == Verdict.OVER or not each.overlaps(hazard) for each in earlier)
+        return False
 
     def work(self, newest: int, until_s: float = math.inf) -> None:
         """Does a bounded share, and less if the monotonic clock passes `until_s`."""
@@ -314,15 +357,19 @@ class Reviewer:
         for series in chosen:
             terms, district = judge.keys[series]
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
+            early = [each for each in self._early.get(track.key, ()) if each.terms.question == terms.question]
             try:
                 known = self._retracted.get(track.key, ()), self._unlinked.get(track.key, ())
-                told = _told(table, series, terms, track, records, *known)
+                told = _told(table, series, terms, track, records, *known, early)
             except Unavailable:
                 self._add(_Run(run.first, run.last, run.since, newest, run.urgent, tried=newest), newest)
                 continue
             for spell in _spells(table, series, told, windows_in(judge.layout, terms.duration_s)):
                 if first + spell.stop < run.end:
                     correction = self._correction(table, series, spell, told, track)
+                    if correction.now == Verdict.OVER and told.awaits_listing(spell):
+                        same = (e for e in early if (e.first, e.last) == (correction.first, correction.last))
+                        correction = next(same, correction)
                     self.findings.append(Finding(correction, track.news, run.urgent))
                 elif first + spell.start < run.end:
                     rest = _Run(
@@ -353,7 +400,7 @@ class Reviewer:
         windows: Iterable[int] = range(max(first - like.reach, newest - recent.length), end)
         if not (remembered := like is self._judge and self._remembers(first, newest)):
             recent = Recent(Judge(like.layout, like.rules, like.index), 1, self._history)
-            windows = _noted(recent, self._history.summaries(first - like.reach, end))
+            windows = self._read_into(recent, first - like.reach, end)
         shape, changed = (end - first, len(recent.judge.keys)), -1
         flags = np.zeros(shape, bool), np.zeros(shape, bool), np.zeros(shape[0], bool)
         table = _Table(recent.judge, first, np.zeros(shape, JUDGED), np.full(shape, ABSENT, np.uint8), *flags)
@@ -370,6 +417,17 @@ class Reviewer:
                 yield
         return table
 
+    def _read_into(self, recent: Recent, first: int, end: int) -> Iterator[int]:
+        """Yields each window once all its summaries have been noted."""
+        unpublished = (each for each in self._unpublished if first <= _window_of(each) < end)
+        stored = heapq.merge(self._history.summaries(first, end), unpublished, key=_window_of)
+        for window, found in groupby(stored, _window_of):
+            for summary, layout in found:
+                recent.note(summary, layout, state := decode(summary.alerts))
+                if state:
+                    self._note_early(state)
+            yield window
+
     def _is_ours(self, terms: Terms, district: str) -> bool:
         return self._reviews(terms) and district in self._history.since
 
@@ -385,7 +443,7 @@ class Reviewer:
         for series, (terms, district) in enumerate(table.judge.keys):
             if not self._reviews(terms):
                 chosen[series] = over[series] = False
-            elif (terms.name, district) in self._unlinked:
+            elif (terms.name, district) in self._unlinked or self._has_early((terms.name, district), table):
                 chosen[series] = True
             elif track := self._tracks.get((terms.name, district)):
                 raised = table.filled.any() and (track.alert or track.last_ending >= table.first)
@@ -394,6 +452,10 @@ class Reviewer:
                     track.alert and track.alert.opening and track.alert.raised_at <= table.first
                 )
         return list(np.flatnonzero(chosen | over).tolist())
+
+    def _has_early(self, key: Key, table: _Table) -> bool:
+        end = table.first + len(table.final)
+        return any(each.first < end and table.first <= each.last for each in self._early.get(key, ()))
 
     def _correction(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Correction:
         terms, final = table.judge.keys[series][0], table.final[spell, series]
@@ -421,8 +483,12 @@ def _told(
     records: Records,
     retracted: Iterable[tuple[Gap, Verdict]],
     unlinked: Iterable[Correction],
+    early: Iterable[Correction],
 ) -> _Told:
-    """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
+    """Works out what has been told, from the first verdicts and the track's alerts and corrections.
+
+    What an `early` one told counts only where it must be taken back, since the rest has yet to be listed.
+    """
     first, verdict = table.first, table.verdicts[:, series].copy()
     level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
     ended = linked(track.key, track.ending_heads, Alert, first, records)
@@ -446,15 +512,16 @@ def _told(
             windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
             verdict[windows] = np.where(verdict[windows] == ABSENT, ABSENT, earlier.now)
             corrected[windows], sent[windows] = True, earlier.is_news
+    at = first + np.arange(len(verdict))
+    untrue = ~corrected & (verdict != ABSENT) & (table.final["verdict"][:, series] != Verdict.OVER.value)
+    for hazard in early:
+        within = untrue & (hazard.first <= at) & (at <= hazard.last)
+        verdict[within], corrected[within], sent[within] = Verdict.OVER, True, True
     return _Told(verdict, level, corrected, sent)
 
 
-def _noted(recent: Recent, stored: Iterable[tuple[Summary, Layout]]) -> Iterator[int]:
-    """Yields each window once all its summaries have been noted."""
-    for window, found in groupby(stored, lambda each: each[0].window):
-        for summary, layout in found:
-            recent.note(summary, layout, decode(summary.alerts))
-        yield window
+def _window_of(stored: tuple[Summary, Layout]) -> int:
+    return stored[0].window
 
 
 def _spells(table: _Table, series: int, told: _Told, hold: int) -> Iterator[slice]:

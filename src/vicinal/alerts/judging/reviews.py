@@ -8,9 +8,10 @@ from vicinal.alerts.judging.corrections import SETTLE_S, Finding, Reviewer
 from vicinal.alerts.judging.recent import Recent
 from vicinal.alerts.judging.reviewed import Reviewed
 from vicinal.alerts.judging.verdicts import windows_in
-from vicinal.alerts.state import Key, Part, State, Track
+from vicinal.alerts.state import Correction, Key, Part, State, Track
 from vicinal.core.settings.rules import SPAN_S_MAX
 from vicinal.core.timing import SPAN
+from vicinal.results.block import Summary
 
 LONG_WINDOWS = 90
 """Longer averages have a reviewer of their own, so that no other rule waits while their history is read."""
@@ -26,6 +27,7 @@ class Reviews:
         has_long = any(terms.average_s >= long_s and not terms.is_daily for terms, _ in judge.keys)
         shares = (every[:long_s], every[long_s:]) if has_long else (every,)
         self._reviewers = [Reviewer(recent, history, tracks, share) for share in shares]
+        self._short_s = every[:long_s]
         self._settle, self._polled = windows_in(judge.layout, SETTLE_S), -1
         self.reviewed = Reviewed(
             history, judge.sampler.districts, min(recent.length // 2, REPEAT_WINDOWS_MAX)
@@ -57,6 +59,14 @@ class Reviews:
         """The findings that a block may announce. Those of a reviewer that ran out of time may yet grow."""
         done = [each for each in self._reviewers if each.review_urgent(newest, read_from, until_s)]
         return [finding for each in done for finding in each.findings]
+
+    def preview(
+        self, summary: Summary, tracks: Mapping[Key, Track], gap: range, newest: int, until_s: float
+    ) -> list[Correction]:
+        """As `Reviewer.preview`, for short averages. It reads the disk, so a lost vote leaves no trace."""
+        blank = Recent(self._following[0].judge, 1, self._history)
+        reviewer = Reviewer(blank, self._history, tracks, self._short_s)
+        return reviewer.preview(summary, gap[0], gap[-1], newest, until_s)
 
     def work(self, newest: int, followed_from: int, for_s: float, hours_are_read: bool) -> None:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span.

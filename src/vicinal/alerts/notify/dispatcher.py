@@ -13,6 +13,7 @@ import aiohttp
 
 from vicinal.alerts.notify.alertmanager import AlertmanagerSender
 from vicinal.alerts.notify.context import Intervals, OutageList, SenderContext, no_outages
+from vicinal.alerts.notify.early import EarlyCorrections
 from vicinal.alerts.notify.outages import OutageAlertmanagerSender, OutageWebhookSender
 from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
@@ -61,6 +62,7 @@ class Dispatcher:
         self._host, self._settings, self._intervals = host, settings, intervals or Intervals()
         self._statuses = StatusReader(lambda: host.site, host.reads)
         self._past = RecordReader(lambda: host.site, host.reads)
+        self._early = EarlyCorrections(self._past)
         self._webhooks: dict[str, WebhookSender | OutageWebhookSender] = {}
         self._wakers = [asyncio.Event() for _ in self.receivers]
         self._reading = asyncio.Lock()
@@ -163,6 +165,7 @@ class Dispatcher:
                 url = map_url(site, self._settings, self._host.name)
                 views = Views(site.timing, url, site, site.timing.window_at(now_s))
                 recent = self._with_departed(await self._read_recent(status, now_s), status, now_s)
+                recent = await self._early.added_to(recent, status)
                 alerts = [*(link.record for link in recent), *(alert for _, alert in status.open)]
                 first = site.settings.timing.window_at(now_s - RECENT_S)
                 dropped = {

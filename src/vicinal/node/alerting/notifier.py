@@ -100,7 +100,7 @@ class Notifier:
         own, self._own = self._own, self._newest()
         if value.serial > 1 or value.window < max(self._own.values(), default=0) - 1:
             self._departed.revised(cell, value.window)
-        if value.serial == 1 or own != self._own:
+        if value.serial == self._site.serial_floor(cell, value.window) + 1 or own != self._own:
             self._wake()
 
     def _wake(self) -> None:
