@@ -2,16 +2,21 @@
 
 import asyncio
 import shutil
+import time
 from collections import defaultdict
 
 import pytest
 
 from tests.node.changing import ChangingTier, exact_throughout, history, now
+from tests.node.rejoining import lose_disk, problems
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.gateway.service import Gateway
+from vicinal.replication.peers import IDLE_S
 from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.site import Site
+from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.restoration import BLANK
 
 pytestmark = pytest.mark.live
 
@@ -63,3 +68,26 @@ def test_no_version_is_given_to_a_second_value(tmp_path, request, nodes, backed_
     live = now() + 1
     exact_throughout(tier.client(), other, live, live + 1)
     assert history(tier.client(), other, live, live + 1)[live]["version"] < SERIAL_GAP
+
+
+def test_a_node_that_dies_just_after_catching_up_has_lost_nothing(make_tier):
+    """So beside a second node's lost disk, it makes no majority that has."""
+    tier = make_tier(gateways=4)
+    mark = CellFiles(tier.data("n1"), "p1-c1").folder / BLANK
+    tier.kill("n3")
+    lose_disk(tier, "n1")
+    until(mark.exists)
+    until(lambda: problems(tier, "n1") != "no answer")
+    tier.start("n3")
+    with tier.client("n1") as client:
+        until_s = time.monotonic() + 90
+        while not client.status()["cells"][0]["caught_up"]:
+            assert time.monotonic() < until_s
+            time.sleep(0.01)
+    tier.kill("n1")
+    assert not mark.exists()
+    lose_disk(tier, "n2")
+    tier.start("n1")
+    tier.ready()
+    time.sleep(2 * IDLE_S)
+    assert not [each for name in tier.processes for each in tier.problems(name) if "may be lost" in each]

@@ -448,6 +448,24 @@ def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
     play(story)
 
 
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_restored_disk_with_no_later_window_is_blank_only_until_it_has_caught_up(is_mended):
+    async def story(world, first, *_):
+        saved = []
+
+        async def save():
+            saved.append((first.replica.losses.next_blank_s(), first.replica.voting.caught_up))
+
+        world.marks = {"restored_s": 4e9, "is_mended": is_mended, "save": save}
+        first.crash()
+        first.boot()
+        await asyncio.sleep(20)
+        assert first.replica.voting.caught_up and first.replica.losses.started_blank != is_mended
+        assert saved == ([] if is_mended else [(None, False)])
+
+    play(story)
+
+
 def restart_marked(world, host):
     world.marks = {"blank_s": host.replica.losses.next_blank_s()}
     host.crash()

@@ -63,12 +63,19 @@ class Traffic:
     """What the node sees of its links. As it stands here, they carry everything at once."""
 
     def is_arriving(self, peer: str) -> bool:
-        """Whether a large message of a live window is on its way from the peer just now."""
+        """Whether a large message, such as a block, is on its way from the peer just now."""
+        return False
+
+    def is_narrow(self, peer: str) -> bool:
+        """Whether the link takes so long over a block that none should cross it twice."""
         return False
 
     def is_full(self, peer: str) -> bool:
         """Whether backlog or old blocks have lately had to queue for the link, either way."""
         return False
+
+    def is_slowed(self, peer: str) -> bool:
+        return self.is_narrow(peer) or self.is_full(peer)
 
 
 class KeepsAll:
@@ -144,6 +151,10 @@ class DiskMarks:
     token: StopToken | None = None
     backed_up_s: float = 0.0
     """When the backup was taken from which they were restored."""
+    is_mended: bool = False
+    """Whether the replica has caught up since that restore."""
+    save: Callable[[], Awaitable[None]] | None = None
+    """Brings the disk's marks up to date with the `LossFinder`, as far as it can be written."""
 
 
 @dataclass(frozen=True)

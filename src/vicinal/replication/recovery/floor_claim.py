@@ -64,8 +64,9 @@ class FloorClaim:
         while own := self.own():
             with suppress(Unavailable, TimeoutError):
                 if await self._is_met(own):
-                    return
+                    break
             await asyncio.sleep(POLL_S)
+        await self._losses.become_whole()
 
     async def _is_met(self, own: int) -> bool:
         """The peers are asked afresh, since one may have lost its disk just before it was copied from."""

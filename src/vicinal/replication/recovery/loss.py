@@ -23,7 +23,7 @@ class LossFinder:
     ) -> None:
         self.marks = marks
         self._config, self._clock, self._voting = config, clock, voting
-        self.started_blank = False
+        self.started_blank = self._is_whole = False
         self._oldest = FOREVER
         """The oldest window that any replica had when it was first heard."""
         self._heard: set[str] = set()
@@ -51,7 +51,7 @@ class LossFinder:
     @property
     def blank_s(self) -> float | None:
         """None unless it is blank. Then the time of an earlier start that was so too, or else infinity."""
-        if not self.started_blank or self._voting.caught_up:
+        if not self.started_blank or self._is_whole or self._voting.caught_up:
             return None
         return math.inf if self.marks.blank_s is None else self.marks.blank_s
 
@@ -61,10 +61,17 @@ class LossFinder:
         restored = (
             config.timing.close_s(newest_window) < self.marks.restored_s
             and newest_window + 1 < config.end_window
+            and not self.marks.is_mended
         )
         self.started_blank = newest_window < 0 or restored or self.marks.blank_s is not None
         if self.started_blank:
             self._blanks[config.node] = monotonic_s(), self.marks.blank_s or math.inf
+
+    async def become_whole(self) -> None:
+        """Call it just before the replica counts as caught up, so that no later boot takes it for blank."""
+        self._is_whole = True
+        if self.started_blank and self.marks.save:
+            await self.marks.save()
 
     def hear(self, peer: str, heartbeat: Heartbeat) -> None:
         self._compare(peer, heartbeat)

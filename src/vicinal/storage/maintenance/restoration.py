@@ -10,7 +10,7 @@ import msgspec
 
 from vicinal.core.errors import Damaged
 from vicinal.replication.reconfiguration.messages import Disk
-from vicinal.site.files import unwrap, wrap, write_atomic
+from vicinal.site.files import sync, unwrap, wrap, write_atomic
 from vicinal.storage.damage import set_aside
 from vicinal.storage.datadir import write_disk
 from vicinal.storage.files import CellFiles
@@ -21,7 +21,8 @@ SLACK_S = 60.0
 """For the clocks of the machines that took the backup and restored it."""
 BLANK, BLANK_FORMAT = "blank", 2
 SHOWN, SHOWN_FORMAT = "peers", 1
-_MAGIC, _BLANK_MAGIC, _SHOWN_MAGIC = b"VICIREST", b"VICIBLNK", b"VICIPEER"
+MENDED, MENDED_FORMAT = "mended", 1
+_MAGIC, _BLANK_MAGIC, _SHOWN_MAGIC, _MENDED_MAGIC = b"VICIREST", b"VICIBLNK", b"VICIPEER", b"VICIMEND"
 
 
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
@@ -61,6 +62,7 @@ def mark_blank(files: CellFiles, since_s: float | None) -> None:
     """The mark exists from when a replica starts on an empty or restored disk until it has caught up."""
     if since_s is None:
         (files.folder / BLANK).unlink(missing_ok=True)
+        sync(files.folder)
     else:
         write_atomic(files.folder / BLANK, wrap(_BLANK_MAGIC, BLANK_FORMAT, msgspec.json.encode(since_s)))
 
@@ -74,6 +76,19 @@ def blank_s(files: CellFiles) -> float | None:
         return None
     except (Damaged, OSError):
         return math.inf
+
+
+def mark_mended(files: CellFiles, restored_s: float) -> None:
+    """The replica has caught up since the restore at this time, though it may have no later window."""
+    write_atomic(files.folder / MENDED, wrap(_MENDED_MAGIC, MENDED_FORMAT, msgspec.json.encode(restored_s)))
+
+
+def is_mended(files: CellFiles, restored_s: float) -> bool:
+    path = files.folder / MENDED
+    with suppress(Damaged, OSError):
+        body = unwrap(_MENDED_MAGIC, MENDED_FORMAT, path.read_bytes(), path)
+        return msgspec.json.decode(body, type=float) == restored_s
+    return False
 
 
 def keep_shown(files: CellFiles, shown: dict[str, tuple[str, int]]) -> None:
