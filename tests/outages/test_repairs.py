@@ -40,6 +40,21 @@ def test_each_gateway_comes_once_and_the_gains_add_up_to_the_whole_width(cell_se
     assert sum(each.gain for each in order) == pytest.approx(1)
 
 
+@pytest.mark.parametrize("cell_sensors", [1000, 120])
+def test_very_many_gateways_go_by_their_shares_of_the_width(monkeypatch, cell_sensors):
+    monkeypatch.setattr("vicinal.outages.repairs.ONE_BY_ONE_MAX", 3)
+    monkeypatch.delattr(CellWindow, "rows")
+    city = grid_city()
+    layouts = [layout_of(city, cell, TIMING, Kinds()) for cell in cut_cells(city, ["n"], 1, cell_sensors)]
+    gains = {each.gateway: each.gain for each in ranked(layouts, PATCH)}
+    assert sorted(gains) == PATCH and sum(gains.values()) == pytest.approx(1)
+    assert list(gains.values()) == sorted(gains.values(), reverse=True) and min(gains.values()) > 0
+    some = [*PATCH[:3], PATCH[-1]]
+    assert {each.gateway: each.gain for each in ranked(layouts, PATCH, some)} == {
+        name: gains[name] for name in some
+    }
+
+
 def test_a_verdict_is_settled_by_one_repair_and_that_is_not_the_last():
     order = ranked([whole(grid_city())], PATCH)
     [at] = [at for at, each in enumerate(order) if ("smoke", "west") in each.settles]

@@ -211,3 +211,11 @@ def test_status_names_silent_gateways_without_waiting_for_a_slow_order_of_repair
     monkeypatch.setattr("vicinal.client.survey.OUTAGES_S", 0.1)
     found = survey(transport, town.rig.names)
     assert (found.outages, [each.gateway for each in found.silent_gateways]) == (None, BORDER)
+
+
+def test_an_outage_that_is_too_large_to_rank_is_listed_all_the_same(town, monkeypatch):
+    monkeypatch.setattr("vicinal.api.outages.ranking.RANKED_MAX", len(BORDER) - 1)
+    town.publish(2)
+    town.publish(5, silent=BORDER)
+    [outage] = town.rig.client().outages()["open"]
+    assert ids(outage) == BORDER and not any(each["rank"] for each in outage["gateways"])

@@ -77,17 +77,19 @@ class Narrowing:
         self._usual, self._room = _UsualError(dark, near, sensors[near], hole), _Room(dark, near, mine)
         self._usual_offsets = np.array([offsets[0], offsets.min()])
         self._room_offsets = np.sqrt(offsets**2 - self._usual_offsets**2)
-
-    def after_each(self) -> Floats:
+        self.after_each = self._after_each()
         """(gateways, 2): the offsets if that one were repaired next."""
+
+    def _after_each(self) -> Floats:
         usual = np.outer(self._usual.left_by_each(), self._usual_offsets)
         return np.asarray(np.hypot(usual, np.outer(self._room.left_by_each(), self._room_offsets)))
 
     def repair(self, at: int) -> None:
         """Takes a place in `gateways`."""
-        self.offsets = self.after_each()[at]
+        self.offsets = self.after_each[at]
         self._usual.repair(at)
         self._room.repair(at)
+        self.after_each = self._after_each()
 
 
 class _UsualError:

@@ -23,6 +23,8 @@ from vicinal.results.derived import measured
 
 TIE = 0.05
 """Gains within this share of the best are tied, and go by id. Otherwise each window's noise reorders them."""
+ONE_BY_ONE_MAX = 1000
+"""So many gateways take about 2 s to rank one by one. More go by their shares of the present widths."""
 
 
 class Repair(NamedTuple):
@@ -55,7 +57,7 @@ class _Row:
 
     def gains(self) -> Floats:
         """What each of `ranked` would take from the width."""
-        return np.asarray(self.width - self._narrowing.after_each().sum(axis=1))
+        return np.asarray(self.width - self._narrowing.after_each.sum(axis=1))
 
     def repair(self, ranked: int) -> list[Key]:
         """Returns the verdicts that this settles."""
@@ -89,6 +91,21 @@ class CellWindow:
                 narrowing = Narrowing(dark, total, self._holes.get(total), self._offsets[total])
                 yield _Row(channel, narrowing, ranked[narrowing.gateways], undecided)
 
+    def shares(self, place: Mapping[str, int]) -> Iterator[tuple[int, Floats]]:
+        """By channel: the width that is each ranked gateway's, if a row's silent sensors share it equally.
+
+        The last is that of the other gateways in the same rows.
+        """
+        layout = self._layout
+        ranked = np.array([place.get(name, len(place)) for name in layout.city.gateway_ids])[self._gateway]
+        touched = layout.total_sums(self._silent & (ranked < len(place))) > 0
+        widths = touched * self._offsets.sum(axis=1) / np.maximum(layout.total_sums(self._silent), 1)
+        for channel in np.unique(layout.total_channel[touched]).tolist():
+            rows = self._silent & (layout.row_channel == channel)
+            if not is_leq(channel):
+                summed = np.bincount(ranked[rows], widths[layout.row_total[rows]], len(place) + 1)
+                yield channel, summed.astype(float)
+
     def _silent_sensors(self, channel: int) -> SilentSensors:
         if channel not in self._by_channel:
             layout = self._layout
@@ -107,6 +124,8 @@ def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> l
     """Ranks these gateways by the blocks of the cells that they serve. Any other stays as it is."""
     names = sorted(gateways)
     place = {name: at for at, name in enumerate(names)}
+    if len(names) > ONE_BY_ONE_MAX:
+        return _by_shares(cells, place)
     rows = [row for cell in cells for row in cell.rows(place)]
     weights, touching = _weights(rows), defaultdict[int, list[_Row]](list)
     gains = np.zeros(len(names) + 1)  # The last collects those of the gateways that are not ranked.
@@ -127,6 +146,16 @@ def order_of_repair(cells: Sequence[CellWindow], gateways: Collection[str]) -> l
         awaited.subtract(settles)
         order.append(Repair(names[best], gain, sorted({key for key in settles if not awaited[key]})))
     return order
+
+
+def _by_shares(cells: Sequence[CellWindow], place: Mapping[str, int]) -> list[Repair]:
+    """A rough order, which counts neither what a repair reveals of its neighbours nor what it settles."""
+    widths: dict[int, Floats] = {}
+    for channel, shares in (each for cell in cells for each in cell.shares(place)):
+        widths[channel] = widths.get(channel, 0.0) + shares
+    kinds = [each / each.sum() for each in widths.values() if each.any()]
+    gains = (np.mean(kinds, axis=0) if kinds else np.zeros(len(place))).round(9).tolist()
+    return sorted((Repair(name, gains[at], []) for name, at in place.items()), key=lambda each: -each.gain)
 
 
 def _weights(rows: list[_Row]) -> defaultdict[int, float]:

@@ -21,6 +21,9 @@ from vicinal.results.codec import decode
 from vicinal.schema.outages import Repair, VerdictKey
 from vicinal.site.plan import Configuration
 
+RANKED_MAX = 20_000
+"""An outage of more gateways gets no order, since merely reading their cells' blocks would take too long."""
+
 
 async def districts_of(configuration: Configuration, gateways: frozenset[str]) -> dict[str, list[str]]:
     """Of those that it lists. An outage's record has the ids of its start, which an edit may have changed."""
@@ -60,6 +63,8 @@ class Ranker:
         gateways = sorted(
             {each.gateway.id for each in incident.silences if each.end == FOREVER or not is_open}
         )
+        if len(gateways) > RANKED_MAX:
+            return []
         if len(gateways) <= in_list:
             return [Repair(name) for name in gateways]
         if is_open:
