@@ -37,12 +37,13 @@ class Cell:
 
     def __init__(self, layout):
         self.layout, self.publisher = layout, Publisher(layout, RULES)
-        self.publisher.estimator = KnownErrors(layout)
+        self.publisher.estimator, self.unheard = KnownErrors(layout), ()
 
     def reports(self, window, silent=(), faulty=()):
         city = self.layout.city
         readings = np.repeat(LEVELS[city.kind, None], self.layout.timing.readings, axis=1).astype(np.float32)
         readings[np.isin(city.sensor_ids, faulty)] += 900
+        readings[np.isin(city.sensor_ids, self.unheard)] = np.nan
         return reports(self.layout, readings, [city.gateway_index.get(name) for name in silent], window)
 
     def publish(self, window=WINDOW, silent=(), faulty=()):
@@ -56,6 +57,8 @@ class Town:
 
     def __init__(self, rig, clock):
         self.rig, self.clock, self.window, self.cells = rig, clock, W - 1, {}
+        self.unheard = ()
+        """The ids that give no readings, though their gateways report."""
 
     def publish(self, windows=1, silent=(), deaf=(), faulty=()):
         for _ in range(windows):
@@ -67,7 +70,7 @@ class Town:
     def fill(self, cell, window, silent=(), deaf=(), faulty=()):
         configuration = self.rig.site.of_cell(cell, self.rig.site.due(window).name)
         builder = self.cells.get(cell) or self.cells.setdefault(cell, Cell(configuration.layout))
-        builder.publisher.configuration = configuration
+        builder.publisher.configuration, builder.unheard = configuration, self.unheard
         builder.publisher.outages.heartbeats = dict.fromkeys(deaf, window)
         self._commit(cell, builder.publish(window, silent, faulty), 1)
 

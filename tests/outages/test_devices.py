@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import duckdb
 import numpy as np
+import pytest
 
 from tests.api.rig import START_S
 from tests.outages.hubbed import (
@@ -34,6 +35,44 @@ def test_silent_devices_are_counted_by_district_apart_from_the_gateways_among_th
     town.publish(5)
     past = next(each for each in rig.get("/v1/outages")["past"] if each["id"] == devices["id"])
     assert past["summary"].startswith("The outage of 38 devices in west is over.")
+
+
+def devices_of(rig, group):
+    city = rig.site.newest.city
+    return sorted(set(city.names(city.members[city.gateway_index[group]])))
+
+
+@pytest.mark.parametrize("whole", [True, False])
+def test_an_outage_counts_its_devices_though_their_groups_have_live_ones(hubbed_town, whole):
+    town, rig = hubbed_town, hubbed_town.rig
+    first, second = groups_in(rig, "moor")
+    cut = devices_of(rig, first)[: 45 if whole else 30] + devices_of(rig, second)[:3]
+    town.publish(3)
+    town.unheard = [*cut, "dev180", "dev181"]
+    town.publish(9, deaf=[first] * whole)
+    [outage] = rig.get("/v1/outages")["open"]
+    assert outage["summary"].startswith(f"{len(cut)} devices silent in moor since")
+    town.unheard = cut[10:]
+    town.publish(2)
+    [later] = rig.get("/v1/outages")["open"]
+    assert later["id"] == outage["id"] and later["summary"].endswith("and 10 back.")
+    assert re.search(rb"vicinal_silent_devices\S+ %d.0" % (len(cut) - 10), rig.raw("/metrics")[1])
+    town.unheard = cut[-5:]
+    town.publish(5)
+    [past] = (found := rig.get("/v1/outages"))["past"]
+    assert not found["open"] and past["summary"].startswith(
+        f"The outage of {len(cut)} devices in moor is over"
+    )
+
+
+def test_slow_devices_that_lose_messages_are_no_outage_even_after_missed_windows(hubbed_town):
+    town = hubbed_town
+    chance, names = np.random.default_rng(0), np.array([f"dev{n}" for n in range(206)])
+    for turn in range(44):
+        town.window += 18 * (turn == 30)
+        town.unheard = names[(np.arange(206) % 9 != turn % 9) | (chance.random(206) < 0.1)]
+        town.publish()
+    assert not (found := town.rig.get("/v1/outages"))["open"] and not found["past"]
 
 
 def test_if_no_hub_reports_there_is_one_outage_which_says_so(hubbed_town):

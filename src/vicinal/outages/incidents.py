@@ -10,6 +10,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from vicinal.alerts.state import Key
 from vicinal.core.sensors.groups import is_group
 from vicinal.core.timing import FOREVER, Timing
@@ -41,6 +43,8 @@ class Silence:
     """Whether it sends heartbeats or, once it is back, did so for most of the time."""
     named: int
     """Its `first` as that was told."""
+    back: int = 0
+    """As `Spell.back`."""
 
     @property
     def seniority(self) -> tuple[int, int, str]:
@@ -200,8 +204,13 @@ def _whole(pieces: list[tuple[Spell, Page]], hold: int, newest: int) -> Silence:
     if counts or not current:  # A new page may not know how long it had lasted, or of its return.
         is_over &= min((window for _, window in current), default=newest) + 1 - end >= hold
     connected = any(_was_connected(spell, seen_until, hold) for spell, _ in pieces)
+    gateway, back = opening.gateway, 0
+    if is_group(gateway.id):
+        latest = max(pieces, key=lambda piece: (piece[1].record.window, piece[0].first))[0]
+        gateway = replace(gateway, sensors=max(spell.gateway.sensors for spell, _ in pieces))
+        back = gateway.sensors - latest.gateway.sensors + latest.back
     return Silence(
-        opening.gateway, opening.first, end, is_over, counts, connected, opening.named or opening.first
+        gateway, opening.first, end, is_over, counts, connected, opening.named or opening.first, back
     )
 
 

@@ -14,7 +14,9 @@ import msgspec
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 
-FORMAT, NAMED_LEVEL = 2, 3
+FORMAT = 3
+"""Only a record with a spell that has devices `back` has it. Hubs need a level that reads it."""
+NAMED_FORMAT, NAMED_SPELL_FIELDS, NAMED_LEVEL = 2, 6, 3
 """Only a record with a `named` spell has that format, which needs that level."""
 PLAIN_FORMAT, PLAIN_SPELL_FIELDS = 1, 5
 HOLD_S = 40
@@ -33,7 +35,7 @@ class Gateway(msgspec.Struct, frozen=True, array_like=True):
     lat: float
     lon: float
     sensors: int
-    """For a group, its devices."""
+    """For a group, the most of its devices that have been silent at once."""
     districts: tuple[str, ...]
     neighbours: tuple[str, ...]
     neighbours_districts: tuple[str, ...]
@@ -41,7 +43,7 @@ class Gateway(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Spell(msgspec.Struct, frozen=True, array_like=True):
-    """A gateway sent no report in the windows [first, end)."""
+    """A gateway sent no report in the windows [first, end), or a group had `LostDevices`."""
 
     gateway: Gateway
     first: int
@@ -53,6 +55,8 @@ class Spell(msgspec.Struct, frozen=True, array_like=True):
     """In how many it was connected."""
     named: int | None = None
     """Its `first` before a step back of the time. Its outage's id goes by that."""
+    back: int = 0
+    """How many of a group's `gateway.sensors` are heard again, while others are not."""
 
     def is_over(self, window: int, hold: int) -> bool:
         """Whether a silence after that window would be another spell."""
@@ -83,11 +87,13 @@ _DECODER = msgspec.msgpack.Decoder(Record)
 
 
 def encode(record: Record, level: int = NAMED_LEVEL) -> bytes:
-    if level >= NAMED_LEVEL and any(spell.named for spell in record.spells):
+    if any(spell.back for spell in record.spells):
         return bytes([FORMAT]) + msgspec.msgpack.encode(record)
+    is_named = level >= NAMED_LEVEL and any(spell.named for spell in record.spells)
+    number, size = (NAMED_FORMAT, NAMED_SPELL_FIELDS) if is_named else (PLAIN_FORMAT, PLAIN_SPELL_FIELDS)
     fields = msgspec.structs.asdict(record)
-    fields["spells"] = [msgspec.structs.astuple(each)[:PLAIN_SPELL_FIELDS] for each in record.spells]
-    return bytes([PLAIN_FORMAT]) + msgspec.msgpack.encode(list(fields.values()))
+    fields["spells"] = [msgspec.structs.astuple(each)[:size] for each in record.spells]
+    return bytes([number]) + msgspec.msgpack.encode(list(fields.values()))
 
 
 def decode(data: bytes) -> Record | None:

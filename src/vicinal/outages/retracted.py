@@ -43,6 +43,7 @@ def _dated_by(silence: Silence, present: int, hold: int) -> Spell:
         end + hold if silence.connected else -1,
         (end - first) * silence.connected,
         None if silence.named == first else silence.named,
+        silence.back,
     )
 
 

@@ -9,12 +9,16 @@ from msgspec.structs import replace
 from vicinal.alerts import state as alert_state
 from vicinal.alerts.history import History
 from vicinal.core import levels
+from vicinal.core.arrays import Bools
+from vicinal.core.sensors.groups import is_group
 from vicinal.core.settings.layout import Layout
 from vicinal.core.timing import DAY_S
 from vicinal.outages.adjacency import Adjacency
+from vicinal.outages.lost_devices import LostDevices
 from vicinal.outages.record import Record, Spell, Undecided, decode, encode, hold_windows
 from vicinal.outages.retracted import Carrier, with_carried
 from vicinal.results.block import Summary
+from vicinal.screening.memory import Memory
 
 PAGE_ENTRIES = 64
 """A page ends once it has so many that are over, since every block repeats them. With fewer, after a day."""
@@ -29,6 +33,8 @@ class Tracker:
         self._newest: Record | None = None
         self.published = -1
         """The newest window that is known to be published or missed. Up to it, blocks are only filled in."""
+        self._unseen = range(0)
+        """The latest run of windows that were missed."""
         self._reported, self._heard = np.full((2, len(layout.city.gateway_ids)), -1)
         """Each gateway's newest window with a report, and the window in which that arrived."""
 
@@ -36,20 +42,33 @@ class Tracker:
     def _adjacency(self) -> Adjacency:
         return Adjacency(self._layout.city)
 
+    @cached_property
+    def _lost_devices(self) -> LostDevices:
+        """A cell with no groups needs no `Adjacency` until a gateway is silent."""
+        return LostDevices(self._layout, lambda group: self._adjacency.neighbours(group))
+
+    def _unseen_before(self, window: int) -> range:
+        return (
+            range(self.published + 1, window) if 0 <= self.published < window - self._hold else self._unseen
+        )
+
     def note(self, summary: Summary) -> None:
         """Takes committed summaries in any order. A gateway that is only late is heard in revisions."""
         newest = self._newest.window if self._newest else -1
         advanced = self._reported < summary.window
         advanced[summary.silent_gateways] = False
         self._reported[advanced], self._heard[advanced] = summary.window, max(summary.window, newest + 1)
+        self._unseen = self._unseen_before(summary.window)
         self.published = max(self.published, summary.window)
         if summary.window > newest:
             self._newest = decode(summary.outages) or self._newest
         if self._carrier and self._newest:
             self._carrier.note(self._newest)
 
-    def record(self, summary: Summary, level: int = levels.NEWEST) -> bytes:
-        """For a block's first version, which may yet lose the vote."""
+    def record(
+        self, summary: Summary, level: int = levels.NEWEST, heard: tuple[Memory, Bools] | None = None
+    ) -> bytes:
+        """For a block's first version, which may yet lose the vote. `heard` is for `LostDevices.by_group`."""
         window, before = summary.window, self._newest
         if self.published >= window or (self._carrier and self._carrier.was_told(window)):
             return b""
@@ -61,8 +80,13 @@ class Tracker:
         for kept in self._carrier.owed(window) if self._carrier else ():
             before = with_carried(before, kept)
         silent = summary.silent_gateways[self._heard[summary.silent_gateways] < window]
-        spells = tuple(self._spells(before, silent.tolist(), window))
-        districts = {name for each in silent.tolist() for name in self._adjacency.describe(each).districts}
+        lost = (
+            self._lost_devices.by_group(window, *heard, self._unseen_before(window), silent) if heard else {}
+        )
+        spells = tuple(self._spells(before, silent.tolist(), lost, window))
+        districts = {
+            name for each in (*silent.tolist(), *lost) for name in self._adjacency.describe(each).districts
+        }
         undecided = tuple(_extended(before, _undecided_now(summary, districts), window))
         return encode(replace(before, window=window, spells=spells, undecided=undecided), level)
 
@@ -72,12 +96,14 @@ class Tracker:
         is_old = (window - page.first) * self._layout.timing.window_s >= DAY_S
         return over >= (1 if is_old else PAGE_ENTRIES)
 
-    def _spells(self, before: Record, gateways: list[int], window: int) -> Iterator[Spell]:
-        """The page's spells, given the gateways that are silent in this window.
+    def _spells(
+        self, before: Record, gateways: list[int], lost: dict[int, int], window: int
+    ) -> Iterator[Spell]:
+        """The page's spells, given the gateways that are silent in this window, and groups' `lost` devices.
 
         One that ends before it counts is dropped, unless it may be part of one that began on the page before.
         """
-        silent = {self._layout.city.gateway_ids[gateway]: gateway for gateway in gateways}
+        silent = {self._layout.city.gateway_ids[gateway]: gateway for gateway in (*gateways, *lost)}
         is_cold, returned = before.after < before.first - 1, dict[str, int]()
         for spell in before.spells:
             since = returned.get(spell.gateway.id, before.first)
@@ -85,18 +111,27 @@ class Tracker:
             returned[spell.gateway.id] = spell.end or window
             if spell.is_over(window - 1, self._hold):
                 yield spell
-            elif silent.pop(spell.gateway.id, None) is not None:
-                yield self._continued(spell, window)
+            elif (gateway := silent.pop(spell.gateway.id, None)) is not None:
+                yield self._counted(self._continued(spell, window, gateway in lost), gateway, lost)
             elif spell.end is not None:
                 yield spell
             elif window - spell.first >= self._hold or may_go_on:
                 yield replace(spell, end=window)
         for gateway in silent.values():
-            yield self._continued(Spell(self._adjacency.describe(gateway), window), window)
+            whole = self._adjacency.describe(gateway)
+            spell = Spell(replace(whole, sensors=lost[gateway]) if gateway in lost else whole, window)
+            yield self._continued(spell, window, gateway in lost)
 
-    def _continued(self, spell: Spell, window: int) -> Spell:
+    def _counted(self, spell: Spell, gateway: int, lost: dict[int, int]) -> Spell:
+        if not is_group(spell.gateway.id):
+            return spell
+        devices = lost.get(gateway) or self._adjacency.describe(gateway).sensors
+        most = max(devices, spell.gateway.sensors)
+        return replace(spell, gateway=replace(spell.gateway, sensors=most), back=most - devices)
+
+    def _continued(self, spell: Spell, window: int, has_reported: bool) -> Spell:
         """A heartbeat in the first window shows nothing, since the gateway may have died just after it."""
-        until = spell.connected_until
+        until = max(spell.connected_until, window + 1) if has_reported else spell.connected_until
         if (heartbeat := self.heartbeats.get(spell.gateway.id, -1)) > spell.first:
             until = max(until, heartbeat + 2 * self._hold)
         connected = spell.connected_windows + (window <= until)

@@ -185,7 +185,8 @@ class Publisher:
             block = _with_alerts(block, state)
         if self.configuration.level >= 2:
             with self._guard("outages", window):
-                record = self.outages.record(block.summary, self.configuration.level)
+                heard = self.screen.memory, block.sensors.count > 0
+                record = self.outages.record(block.summary, self.configuration.level, heard)
                 block = replace(block, summary=replace(block.summary, outages=record))
         return block
 

@@ -83,7 +83,7 @@ def _devices(groups: Sequence[Silence]) -> list[OutageDevices]:
         OutageDevices(
             district,
             sum(each.gateway.sensors for each in own),
-            sum(each.gateway.sensors for each in own if each.end == FOREVER),
+            sum(each.gateway.sensors - each.back for each in own if each.end == FOREVER),
             own[0].gateway.lat,
             own[0].gateway.lon,
         )

@@ -180,8 +180,8 @@ def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
         spells = [spell for spell in page.spells if spell.end is None]
         deaf = sum(each.connected_until >= page.window and not is_group(each.gateway.id) for each in spells)
         if any(map(is_group, listed)):
-            devices = sum(each.gateway.sensors for each in spells if is_group(each.gateway.id))
-            scrape.add("silent_devices", "Devices on hubs whose whole area is silent", devices, cell=cell)
+            devices = sum(each.gateway.sensors - each.back for each in spells if is_group(each.gateway.id))
+            scrape.add("silent_devices", "Devices on hubs that are silent in an outage", devices, cell=cell)
         scrape.add("silent_gateways_connected", "Those of them that still call a node", deaf, cell=cell)
     values = entry.values("district", DISTRICT_ROWS, index.rows_in("district", DISTRICT_ROWS))
     rows = fragment(entry, values, DISTRICT_ROWS.stats)
