@@ -67,6 +67,31 @@ def test_jitter_fills_each_period_and_a_hole_in_a_fast_rhythm_is_not_exact():
     assert found == {0: (5, 1, 2, True), 1: (4, 1, 6.5, False)}
 
 
+@pytest.mark.parametrize("phase_s", [0, 0.3, 1.9])
+def test_a_device_with_a_listed_fast_period_is_exact_only_with_all_its_readings(phase_s):
+    timing, kept = Timing(10, 10), [range(5), [1, 2, 3, 4], [0, 1, 2], [3]]
+    stamps_s = [10 * window + 2 * turn + phase_s for window, own in enumerate(kept) for turn in own]
+    found, _ = results_of(timing, stamps_s, range(len(stamps_s)), Traits(2).packed())
+    assert [found[window][3] for window in range(4)] == [True, False, False, False]
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.3, 1.9])
+def test_a_steady_rhythm_shows_a_reading_that_was_lost_at_either_end(phase_s):
+    stamps_s = [2 * turn + phase_s for turn in range(15) if turn not in (5, 14)]
+    found, _ = results_of(Timing(10, 10), stamps_s, range(13))
+    assert [found[window][3] for window in range(3)] == [True, False, False]
+
+
+def test_a_limit_with_no_listed_period_lost_readings_look_like_a_device_that_sends_only_changes():
+    """One sends every 2 s and loses its peak. The other stays silent while its value stays the same."""
+    times_s, is_heard = np.arange(0.5, 20, 2), np.array([1, 1, 1, 1, 1, 1, 0, 0, 1, 0], bool)
+    calm = np.array([1, 2, 3, 4, 5, 6, 6, 6, 7, 7], float)
+    assert np.array_equal(np.diff(calm, prepend=0) != 0, is_heard)
+    lossy = np.where(is_heard, calm, 90)
+    results = [results_of(Timing(10, 10), times_s[is_heard], each[is_heard])[0] for each in (calm, lossy)]
+    assert results[0] == results[1] and results[1][1] == (2, 1, 6.5, True) and lossy[5:].mean() > 50
+
+
 def test_a_mean_fills_the_periods_that_it_covers_and_must_be_of_one_that_has_ended():
     traits = Traits(2, ReadingType.MEAN_START).packed()
     found, losses = results_of(Timing(4, 1), [0, 2, 4, 30], [10, 20, 7, 1], traits)

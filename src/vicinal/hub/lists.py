@@ -18,7 +18,7 @@ from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.sensors.schedule import Term, place_of
 from vicinal.core.sensors.traits import mean_periods_s, periods_s
-from vicinal.core.timing import Timing
+from vicinal.core.timing import DAY_S, Timing
 from vicinal.gateway.inputs.readings import Sensors
 from vicinal.gateway.windowing.mean_dating import MeanDating
 from vicinal.hub.readings import KIND_BITS
@@ -53,6 +53,10 @@ class Index:
         self.codes = np.fromiter(chain.from_iterable(each.kinds for each in rosters), np.uint8)
         self.mean_periods_s = np.concatenate([np.zeros(0, np.int32), *map(_mean_periods_s, rosters)])
         self.has_means = bool(self.mean_periods_s.any())
+        listed_s = np.concatenate([np.zeros(0, np.int32), *map(_periods_s, rosters)])
+        self.sample_periods_s = np.where(self.mean_periods_s > 0, 0, listed_s)
+        """As listed, or zero."""
+        self.shortest_period_s = np.min(listed_s, initial=DAY_S, where=self.sample_periods_s > 0)
         self.longest_periods_s = [int(periods_s(np.array(each.traits or [0])).max()) for each in rosters]
         """Those that the list states for each group, or zero."""
         devices = chain.from_iterable(each.sensors for each in rosters)
@@ -71,6 +75,12 @@ class Index:
         return np.asarray(
             np.arange(sizes.sum()) + (self.starts[groups] - sizes.cumsum() + sizes).repeat(sizes)
         )
+
+
+def _periods_s(roster: Roster) -> Ints:
+    if not roster.traits:
+        return np.zeros(len(roster.sensors), np.int32)
+    return periods_s(np.array(roster.traits)).astype(np.int32)
 
 
 def _mean_periods_s(roster: Roster) -> Ints:

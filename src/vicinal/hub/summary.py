@@ -109,6 +109,10 @@ def _figures(
     received, count = received + count * (covers - 1), np.minimum(count * covers, size)
     lacking = np.where(count < size, -(-taken * (size - count) // count), doubtful)
     lacking = np.maximum(lacking, _holes(ms, run, taken, timing))
+    if index.shortest_period_s < timing.period_s:
+        listed_s = index.sample_periods_s[index.rows_of(keys)[0]]
+        due = np.where((listed_s > 0) & (listed_s < timing.period_s), timing.window_s // listed_s.clip(1), 0)
+        lacking = np.maximum(lacking, due - taken)
     lacking[period_s > 0] = 0
     sd = np.zeros(len(keys))
     if len(at := np.flatnonzero(lacking)):
@@ -185,6 +189,7 @@ def _holes(stamps: Ints, run: Ints, taken: Ints, timing: Timing) -> Ints:
     short, usual, longest = (gaps[first + each] for each in ((count - 1) // 10, (count - 2) // 2, count - 2))
     edge = np.maximum(stamps[ends - count], window_ms - stamps[ends - 1])
     broken = (longest > HOLE_GAPS * usual) | (edge > (1 + JITTER_SHARE) * usual)
+    broken |= count < window_ms // longest.clip(1)
     has_hole = broken & (usual > 0) & (short >= (1 - 1.5 * JITTER_SHARE) * usual)
     holes[fast] = np.where(has_hole, np.maximum(np.rint(window_ms / usual.clip(1)) - count, 1), 0)
     return holes
