@@ -22,23 +22,32 @@ def world_of(timing=Timing(2, 2), **options):  # noqa: B008
     return world
 
 
+def is_copy_across_a_close(later, earlier, timing):
+    """Such a pair depends on its order, as an expected failure below shows."""
+    is_across = timing.window_at(later[0]) > timing.window_at(earlier[0])
+    return is_across and later[0] - earlier[0] < 0.1005 and later[1].items() & earlier[1].items()
+
+
 def dated_messages(chance, timing, windows):
     """With gaps, extra readings, fast sensors, restamped copies, conflicts and impossible values."""
     messages = []
     for device in DEVICES:
-        gap_s = timing.period_s * chance.choice([1, 1, 1, 0.25, 0.5, 3])
+        own, gap_s = [], timing.period_s * chance.choice([1, 1, 1, 0.25, 0.5, 3])
         for turn in range(round(windows * timing.window_s / gap_s)):
-            # A copy across a close is told only if it comes second, so none is stamped so near one.
             time_s = round(START_S + (turn + chance.choice([0.5, chance.random()])) * gap_s, 3)
-            near_close = not 0.3 < time_s % timing.window_s < timing.window_s - 0.3
             fields = {"pm25": chance.choice([8, 9, 1e6, round(chance.uniform(5, 50), 1)])}
             fields |= {"noise": round(chance.uniform(40, 80), 1)} if chance.random() < 0.8 else {}
-            if chance.random() < 0.85 and not near_close:
-                messages.append(message(device, time=time_s, **fields))
+            if chance.random() < 0.85:
+                own.append((time_s, fields))
                 if chance.random() < 0.1:
-                    messages.append(message(device, time=time_s + 0.04, **fields))
+                    own.append((time_s + 0.04, fields))
                 if chance.random() < 0.05:
-                    messages.append(message(device, time=time_s, pm25=77))
+                    own.append((time_s, {"pm25": 77}))
+        messages += [
+            message(device, time=each[0], **each[1])
+            for each in own
+            if not any(is_copy_across_a_close(each, other, timing) for other in own)
+        ]
     return messages
 
 
@@ -69,6 +78,15 @@ def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_
     assert timing.readings == 1 or not all(each[3] for each in alone.nodes.results.values())
     assert world.nodes.results == alone.nodes.results
     assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
+
+
+@pytest.mark.xfail(strict=True, reason="the nodes cannot take a published reading back")
+def test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first():
+    world = world_of()
+    for stamp_s in 4.03, 3.97:
+        world.publish("d0", time=START_S + stamp_s, pm25=8)
+        world.run(6)
+    assert len(world.means()) == 1
 
 
 @pytest.mark.parametrize("lost", ["h1", "h2"])
@@ -134,7 +152,7 @@ class Senders:
             left = [100.0 * 1.03**turn for turn in range(1, count + 1)]
             for (_, name, _), (received, _, mean, is_exact) in sorted(self.world.nodes.results.items()):
                 if name == device:
-                    sets = (each for size in range(received, 0, -1) for each in combinations(left[:8], size))
+                    sets = combinations(left[:8], received)
                     own = next((each for each in sets if abs(sum(each) / len(each) - mean) < 1e-4), None)
                     assert own and is_exact, device
                     left = [each for each in left if each not in own]
@@ -311,6 +329,46 @@ def test_a_disk_that_has_gone_back_in_time_hides_no_later_reading_from_its_twin(
     world.nodes.is_up = True
     world.run(12)
     assert world.means()["d1", 0] == 2 and not second.disk.owed_windows()
+
+
+def test_an_old_disk_names_no_reading_as_uncounted_that_has_counted():
+    world = world_of()
+    senders, (first, second) = Senders(world, random.Random(3)), world.hubs.values()
+    while not first.disk.held(0):
+        senders.run(STEP_S)
+    old = first.disk._db.serialize()
+    for hub, fault in (second, "kill"), (first, "kill"):
+        senders.run(8)
+        fail(world, senders, hub, fault, 1)
+    first.kill()
+    first.disk._db.deserialize(old)
+    first.start()
+    senders.check()
+    assert not first.uncounted and not second.uncounted
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_broker_that_goes_back_to_an_old_save_has_only_what_was_never_dated_named(seed):
+    world = world_of()
+    senders = Senders(world, random.Random(seed))
+    senders.run(3)
+    saved, broadcast = [], world.broadcast
+    world.broadcast = lambda *each: (saved.append(each), broadcast(*each))
+    for at in range(3):
+        world.publish("d11", noise=40 + at)
+        senders.run(0.4)
+    world.publish("d11", noise=50)
+    world.broadcast = broadcast
+    senders.run(6)
+    senders.is_sending = False
+    senders.run(1)
+    for hub in world.hubs.values():
+        hub.connect()
+        hub.session.queue.extend(saved)
+    world.publish("d11", noise=60)
+    world.run(10)
+    assert [hub.uncounted for hub in world.hubs.values()] == [[60], [60]]
+    assert sum(each[0] for key, each in world.nodes.results.items() if key[2] == "noise") == 4
 
 
 def test_a_hub_that_is_behind_leaves_the_window_to_its_twin_and_alone_sends_what_it_has():

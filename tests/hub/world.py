@@ -28,6 +28,7 @@ from vicinal.hub.streams import Delivery, tick_at
 from vicinal.hub.summary import reports_of
 from vicinal.hub.ticks import Tick
 from vicinal.hub.twins import FORMAT, Feed, Frame, Hello
+from vicinal.hub.withholding import never_counted
 
 START_S = 1_800_000_000
 STEP_S = 0.05
@@ -227,8 +228,9 @@ class SimulatedHub:
                 self.reporter.merge(window)
             core.agenda.merged(window)
         numbers, streams.to_withhold = streams.to_withhold, []
+        if shifts_ms := {number: streams.shifts_ms.get(number, 0) for number in numbers}:
+            self.uncounted += never_counted(self.disk, self.reporter, shifts_ms).value.tolist()
         for number in numbers:
-            self.uncounted += decoded(self.disk.one_held(number)).heard().value.tolist()
             streams.release(number)
         for number in streams.to_reread():
             streams.reread(number, decoded(self.disk.one_held(number)), self.now)

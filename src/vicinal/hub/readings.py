@@ -59,6 +59,13 @@ class Readings(NamedTuple):
     def ms(self) -> Ints:
         return (self.stamp >> 1).astype(np.int64)
 
+    def heard(self, start_ms: int) -> Heard:
+        """Takes their window's start."""
+        count = len(self.key)
+        return Heard(
+            np.zeros(count, np.int64), self.key, start_ms + self.ms, self.value, np.ones(count, bool)
+        )
+
     def conflicts(self) -> Bools:
         """For readings in order: each that has the stamp of the one before. Arrivals may well share one."""
         return np.asarray(_repeats(self.key) & _repeats(self.stamp) & (self.stamp & 1 == 0))

@@ -13,7 +13,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 from vicinal.hub.lists import Index, Lists, places_in
 from vicinal.hub.log import Log
-from vicinal.hub.readings import Block, Readings, packed, runs_of
+from vicinal.hub.readings import Block, Heard, Readings, packed, runs_of
 from vicinal.hub.summary import REACH_MS, reports_of
 from vicinal.hub.touch import Touch
 
@@ -48,6 +48,7 @@ class Job:
 
 class Reporter:
     def __init__(self, log: Log, site: str, timing: Timing) -> None:
+        self._window_ms = 1000 * timing.window_s
         self._log, self._site, self._touch = log, site, Touch(timing)
         self.damaged = 0
         """How many blocks have failed their check, and been deleted."""
@@ -117,6 +118,15 @@ class Reporter:
         settled = packed(job.window, done, max(stored_s, job.stored_s))
         self._log.replace(job.ids, packed(job.window, job.fresh.at(left)), settled)
         return bool(left.any())
+
+    def arrivals_near(self, keys: Ints, times_ms: Ints, reach_ms: int) -> Heard:
+        """These sensors' readings that were dated by their arrival, in the windows near those times."""
+        keys, found = np.unique(keys), []
+        for window in np.unique(np.r_[times_ms - reach_ms, times_ms + reach_ms] // self._window_ms).tolist():
+            # A job may settle it meanwhile, so its owed blocks are read first.
+            own = Readings.joined([self._of_keys(window, keys, owed) for owed in (True, False)]).distinct()[0]
+            found.append(own.at(own.stamp & 1 == 1).heard(window * self._window_ms))
+        return Heard.joined(found)
 
     def everything_in(self, window: int) -> tuple[list[int], Readings]:
         """With the ids of the blocks."""

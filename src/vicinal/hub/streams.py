@@ -86,6 +86,8 @@ class Stream:
     """The same for its connection, and for any message."""
     waiting: tuple[float, int] = (math.inf, 0)
     """Since when readings wait in the present stretch, and how many do."""
+    unticked: dict[int, int] = field(default_factory=dict)
+    """The held readings that came with no tick shortly before them, and their messages' guessed times."""
 
     def is_ticking(self, now: Now) -> bool:
         return now.awake_s < self.ticked_s + 1
@@ -115,6 +117,8 @@ class Streams:
         self._unjudged: set[int] = set()
         self.to_withhold: list[int] = []
         """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
+        self.shifts_ms: dict[int, int] = {}
+        """For those that were `Stream.unticked`: from their guessed times to the next tick's."""
 
     def resume(self, held: Iterable[tuple[int, Undated | Unread | None]], now: Now) -> None:
         """Takes up what an earlier run left in the log."""
@@ -146,6 +150,9 @@ class Streams:
     def _take_special(self, stream: Stream, topic: str, payload: bytes, retained: bool, now: Now) -> None:
         if topic == stream.topic and not retained and (tick := Tick.verified(payload, stream.secret)):
             stream.ticked_s, before = now.awake_s, stream.ticks.current
+            while stream.unticked:
+                number, guess_ms = stream.unticked.popitem()
+                self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
             stream.ticks.hear(tick, tick_at(now.wall_s) if now.is_proved else math.inf)
             if stream.ticks.current is not before:
                 stream.waiting = math.inf, 0
@@ -179,6 +186,8 @@ class Streams:
             guess = timeless.timed(round(1000 * received_s))
             number = self._hold(Undated.of(source.name, guess))
             stretch.items.append(_Pending(number, timeless))
+            if not stream.is_ticking(now):
+                stream.unticked[number] = round(1000 * received_s)
             stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1] + len(timeless.key)
         blank = Unread(source.name, "", 0, received_s, None, retained, topics, payloads, [[]] * len(topics))
         for number, item in self._hold_unread(source, blank, outcome):
@@ -211,6 +220,9 @@ class Streams:
     def release(self, number: int) -> None:
         self.entry.held[number] = None
         self.unread.discard(number)
+        self.shifts_ms.pop(number, None)
+        for stream in self.by_name.values():
+            stream.unticked.pop(number, None)
 
     def _hold_unread(self, source: Input, read: Unread, outcome: Outcome) -> list[tuple[int, Unread]]:
         """Keeps those of the messages that have just been `read` which may give more."""
@@ -319,6 +331,8 @@ class Streams:
         passed = all(
             twin.has_passed(doubt.end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins
         )
+        # What it cannot date may be among the older readings that this disk has yet to copy.
+        passed &= not doubt.held or all(twin.frame and twin.frame.is_complete for twin in twins)
         # A queue drops messages between ticks too, so the twin's must have been far from full.
         around = doubt.start - MARGIN_TICKS, doubt.end + MARGIN_TICKS
         is_heard = any(twin.covers(doubt.source, *around) for twin in twins) if doubt.loss else is_covered

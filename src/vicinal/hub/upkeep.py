@@ -16,11 +16,12 @@ from vicinal.hub import claims
 from vicinal.hub.agenda import Task
 from vicinal.hub.core import HubCore
 from vicinal.hub.filing import Now
-from vicinal.hub.held import Undated, decoded
+from vicinal.hub.held import decoded
 from vicinal.hub.log import CLAIMS, Cursor, Log
-from vicinal.hub.readings import Heard, Readings
+from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
 from vicinal.hub.uplink import Uplink
+from vicinal.hub.withholding import never_counted
 from vicinal.site.files import sync
 
 CHORES_S = 1.0
@@ -143,7 +144,7 @@ class Upkeep:
             core.filing.floor = core.streams.entry.notes["floor"] = core.timing.window_at(now.wall_s)
         for window in await asyncio.to_thread(self._log.windows_in, range(present + 3, FOREVER)):
             ids, readings = await asyncio.to_thread(self._reporter.everything_in, window)
-            await asyncio.to_thread(self._keep_uncounted, _in_window(readings, core.timing.start_s(window)))
+            await asyncio.to_thread(self._keep_uncounted, readings.heard(1000 * core.timing.start_s(window)))
             await asyncio.to_thread(self._log.replace, ids, [], [])
             core.agenda.forget(window)
             if len(readings.key):
@@ -162,17 +163,14 @@ class Upkeep:
             return
         await self._after_commit()
         for first in range(0, len(numbers), 256):
-            heard = await asyncio.to_thread(self._read_undated, some := numbers[first : first + 256])
+            some = {number: core.streams.shifts_ms.get(number, 0) for number in numbers[first : first + 256]}
+            heard = await asyncio.to_thread(never_counted, self._log, self._reporter, some)
             await asyncio.to_thread(self._keep_uncounted, heard)
             if len(heard.key):
                 core.tally.counts["withheld"] += len(heard.key)
                 core.tally.losses.add(WITHHELD, core.filing.lists.name_of(heard.key.item(0)), len(heard.key))
             for number in some:
                 core.streams.release(number)
-
-    def _read_undated(self, numbers: list[int]) -> Heard:
-        items = (decoded(self._log.one_held(number)) for number in numbers)
-        return Heard.joined([each.heard() for each in items if isinstance(each, Undated)])
 
     def _keep_uncounted(self, heard: Heard) -> None:
         name_of = self._core.filing.lists.name_of
@@ -213,8 +211,3 @@ class Upkeep:
             if not core.agenda.is_settled(oldest):
                 return
             await asyncio.to_thread(self._log.forget, oldest)
-
-
-def _in_window(readings: Readings, start_s: int) -> Heard:
-    ms, count = 1000 * start_s + readings.ms, len(readings.key)
-    return Heard(np.zeros(count, np.int64), readings.key, ms, readings.value, np.ones(count, bool))
