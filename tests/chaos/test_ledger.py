@@ -83,6 +83,11 @@ def test_a_window_may_be_partial_only_where_the_device_left_a_gap_and_only_with_
     assert not broken(steady, [1] * 4) and broken(steady, [1, NONE, 1, 1], partial=[NONE, 1, NONE, NONE])
 
 
+def test_a_fast_device_that_left_out_a_reading_must_not_be_exact_even_at_a_windows_start():
+    sent = [dated(time_s, 1) for time_s in range(100, 140, 2) if time_s != 110]
+    assert broken(sent, [1] * 4) and not broken(sent, [1, NONE, 1, 1], partial=[NONE, 1, NONE, NONE])
+
+
 def test_a_reading_that_came_in_time_and_was_first_estimated_is_unheard():
     first = Published(range(10, 13), np.ones((1, 3), bool), np.array([[[4], [NONE], [NONE]]]), None)
     assert unheard_shares([dated(105, 4), dated(115, 4), dated(129.999, 4)], first, Timing(10, 10)) == [

@@ -93,20 +93,22 @@ def command(
         grey,
     )
     if (
-        trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells, recuts=recuts)
+        trial != Trial(minutes=minutes, seed=seed, window_s=window, cells=cells, recuts=recuts, grey=grey)
         if devices
         else broker
     ):
         raise InputError(
-            "--devices goes only with --minutes, --seed, --fault, --window, --cells, --recuts and --broker"
+            "--devices goes only with --minutes, --seed, --fault, --window,"
+            " --cells, --recuts, --grey and --broker"
         )
-    if trial.is_shaped:
+    if trial.is_shaped and not devices:
         enter_own_network()
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         folder, say = (keep or Path(scratch)).absolute(), partial(print, file=sys.stderr)
         if devices:
+            kinds = fault or (hubs.GREY_KINDS if grey else ())
             verdict = hubs.run(
-                hubs.Trial(devices, minutes, seed, fault or (), window, cells, broker, recuts), folder, say
+                hubs.Trial(devices, minutes, seed, kinds, window, cells, broker, recuts), folder, say
             )
         else:
             verdict = run(trial, folder, say)

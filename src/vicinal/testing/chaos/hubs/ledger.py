@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import combinations
+from itertools import combinations, compress
 from typing import NamedTuple
 
 import numpy as np
@@ -53,10 +53,13 @@ def check(
                 found.broke(
                     Promise.TAKEN, f"{names[device]} at {each.time_s:.3f}: {each.refusal or 'no answer'}"
                 )
+        is_short = _is_short(own, published.windows, timing)
+        for window in compress(published.windows, is_short & ~np.isnan(means).all(axis=1)):
+            start_s = timing.start_s(window)
+            found.broke(Promise.COUNTS_ONCE, f"{names[device]} is exact at {start_s}, but left out a reading")
         if not np.isnan(partial := published.partial_means[device]).all():
-            means = np.where(
-                _has_gap(own, published.windows, timing)[:, None] & np.isnan(means), partial, means
-            )
+            gaps = _has_gap(own, published.windows, timing) | is_short
+            means = np.where(gaps[:, None] & np.isnan(means), partial, means)
         if (at := first_misfit(readings, means)) is not None:
             near = [
                 each
@@ -94,6 +97,15 @@ def _has_gap(sent: Sequence[Sent], windows: range, timing: Timing) -> Bools:
         longest_s = np.diff(own_s, prepend=edges_s[0], append=edges_s[1]).max()
         gaps[at] = len(own_s) > 1 and longest_s > np.median(np.diff(times_s)) + TOLERANCE
     return gaps
+
+
+def _is_short(sent: Sequence[Sent], windows: range, timing: Timing) -> Bools:
+    """Where a device that is faster than the period sent some readings, but fewer than always fit."""
+    times_s = np.sort([each.time_s for each in sent if each.is_dated])
+    if len(times_s) <= len(windows) or (usual_s := np.median(np.diff(times_s)).round(2)) >= timing.period_s:
+        return np.zeros(len(windows), bool)
+    counts = np.diff(times_s.searchsorted([timing.start_s(each) for each in (*windows, windows.stop)]))
+    return np.asarray((counts > 0) & (counts < timing.window_s // usual_s))
 
 
 def _reading(sent: Sent, windows: range, is_listed: list[bool], timing: Timing) -> Reading:

@@ -36,12 +36,16 @@ from vicinal.testing.chaos import network
 from vicinal.testing.chaos.checkers.verdict import Broken, Findings, KindResult, Promise, Verdict
 from vicinal.testing.chaos.faults.operations import run_command
 from vicinal.testing.chaos.history import Fault
-from vicinal.testing.chaos.hubs import ledger
+from vicinal.testing.chaos.hubs import grey, ledger
 
 HUB_KINDS = "hub-kill", "hub-wipe", "hub-pause", "hub-cut"
 NODE_KINDS = "kill", "wipe", "pause"
+GREY_KINDS = "hub-slow-disk", "hub-starve", "hub-lossy", "hub-clock", "slow-disk", "starve"
+ROLL = "roll"
+"""As in an upgrade, each node and hub is restarted in turn, as soon as it is safe to stop."""
 SITE_KINDS = "blackout", "restore-all"
 """These are used only if they are named. No window is due until the nodes have recovered."""
+KINDS_OF_FAULT = *HUB_KINDS, *NODE_KINDS, *GREY_KINDS, ROLL, *SITE_KINDS
 PERIOD_WINDOWS = (0.2, *[1, 2, 3, 6, 6] * 20)
 """Each device sends with one of these periods."""
 SPARE_SHARE, EDITED_SHARE, EDIT_WINDOWS = 0.02, 0.005, 4
@@ -65,8 +69,8 @@ class Trial:
     recuts: bool = False
 
     def __post_init__(self) -> None:
-        if unknown := set(self.kinds) - {*HUB_KINDS, *NODE_KINDS, *SITE_KINDS}:
-            choices = ", ".join(HUB_KINDS + NODE_KINDS + SITE_KINDS)
+        if unknown := set(self.kinds) - {*KINDS_OF_FAULT}:
+            choices = ", ".join(KINDS_OF_FAULT)
             raise InputError(f"with --devices there is no fault {min(unknown)!r}; choose from {choices}")
 
 
@@ -95,7 +99,8 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
     editor = _Editor(script.country().city, trial)
     cell_sensors = len(editor.whole) // trial.cells + 1 if trial.cells > 1 else CELL_SENSORS
     site, links = prepare(folder, editor.city(), timing, cell_sensors), network.Network(trial.seed)
-    with LiveCountry(site) as live, ThreadPoolExecutor() as pool, closing(links):
+    country = grey.DialledCountry if set(trial.kinds) & {*GREY_KINDS} else LiveCountry
+    with country(site) as live, ThreadPoolExecutor() as pool, closing(links):
         _start(live, links, trial.broker)
         first = timing.window_at(time.time() + 3) + 1
         windows = range(first, first + max(round(60 * trial.minutes / trial.window_s), 1))
@@ -138,8 +143,9 @@ def _start(live: LiveCountry, links: network.Network, broker: str) -> None:
 
 def _targets(live: LiveCountry, trial: Trial) -> Iterator[tuple[str, str]]:
     kinds = trial.kinds or HUB_KINDS + NODE_KINDS
-    names = dict.fromkeys(HUB_KINDS, live.hubs) | dict.fromkeys(NODE_KINDS, live.nodes)
-    deck = [(kind, name) for kind in kinds for name in names.get(kind, ["nodes"])]
+    names = {kind: live.hubs if kind.startswith("hub-") else live.nodes for kind in kinds}
+    names |= dict.fromkeys(SITE_KINDS, ["nodes"]) | {ROLL: live.nodes + live.hubs}  # noqa: RUF024
+    deck = [(kind, name) for kind in kinds for name in names[kind]]
     chance = random.Random(trial.seed)
     while True:
         yield from deck if trial.kinds else chance.sample(deck, len(deck))
@@ -179,6 +185,12 @@ def _strike(
                 links.impair(way for twin in live.hubs for way in ((name, twin), (twin, name)))
                 time.sleep(lasts_s)
                 links.heal(reset=chance.random() < 0.5)
+            case "roll":
+                failure = grey.roll(live, name)
+            case how if kind in GREY_KINDS:
+                assert isinstance(live, grey.DialledCountry)
+                with grey.half_failed(live, links, how, name, chance):
+                    time.sleep(lasts_s)
             case how:
                 (live.wipe if how == "wipe" else live.kill_node)(name)
                 time.sleep(lasts_s)
