@@ -100,3 +100,8 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 - The read process takes 1.8 core-seconds a window for 33 reads a second and one observer, against a limit of 0.05.
 - Packets still take 15% of the machines. Nodes send 265 MB a window between zones, or 18 MB each.
 - A lost zone leaves no slack, so any backlog then makes windows late.
+
+## One group, profiled
+
+**The question.** Why does the main process take three times as long for a report on these machines as on loopback, and what does the wait consist of at
+50,000 gateways? Six shared cores cannot carry that load. The smallest cluster that can has three 2-core nodes 20 ms apart, six machines of gateways and one observer.

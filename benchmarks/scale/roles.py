@@ -49,6 +49,7 @@ def prepare(
     seed: int = 0,
     history: roles.History = 60,
     lead_in: Annotated[int, typer.Option(help="Seconds that the city runs before measuring.")] = 40,
+    drain: Annotated[int, typer.Option(help="Seconds that it runs on, before the last check.")] = 0,
     cell_sensors: int = CELL_SENSORS,
     dead_share: Annotated[float, typer.Option(help="Of the gateways, all adjacent.")] = SUBSTATION_SHARE,
     loss: Annotated[float, typer.Option(help="The share of readings lost, in bursts.")] = LOSS,
@@ -79,6 +80,7 @@ def prepare(
         sensors_per_gateway=sensors_per_gateway,
         zones=zones_of(addresses if isinstance(addresses, int) else len(addresses)) if zones else (),
     )
+    msgspec.structs.replace(story, drain=math.ceil(drain / story.timing.window_s)).save(site)
     made, dark = Site.open(site), set(story.dark)
     _avoid_ports(made, set(taken_port or ()))
     for cell in made.plans[0].cells:
@@ -134,7 +136,7 @@ def central(
             },
         }
         _write(out, record | msgspec.to_builtins(costs.central()))
-        sleep_until(live.story.end_s + linger)
+        sleep_until(live.story.drained_s + linger)
 
 
 @app.command()
@@ -169,7 +171,7 @@ def gateways(
         record = {"share": share, "fed": gather_fed(live.records), "ended": live.unasked_endings()}
         record["stored_by_window_s"] = gather_stored(live.records, live.story)
         _write(out, record | msgspec.to_builtins(costs.gateways()))
-        sleep_until(live.story.end_s + linger)
+        sleep_until(live.story.drained_s + linger)
 
 
 @app.command()

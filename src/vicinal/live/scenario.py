@@ -75,6 +75,8 @@ class Story(msgspec.Struct, frozen=True):
     """The share of light gateways, drawn anew for each window, that report it one window late."""
     aged: bool = False
     """Whether the models start with all the days of habits that they can keep."""
+    drain: int = 0
+    """Live after the measured ones, so that every backlog is in before the answers are checked."""
 
     def starting(self, start_s: float) -> "Story":
         """This story, from the first window boundary that is not before `start_s`."""
@@ -98,8 +100,12 @@ class Story(msgspec.Struct, frozen=True):
 
     @property
     def played(self) -> range:
-        """The live windows, counted from the start. One more follows the measured ones."""
-        return range(-self.lead_in, self.windows + 1)
+        """The live windows, counted from the start. At least one follows the measured ones."""
+        return range(-self.lead_in, self.windows + self.drain + 1)
+
+    @property
+    def drained_s(self) -> int:
+        return self.at_s(self.windows + self.drain)
 
     @property
     def stall_span_s(self) -> tuple[float, float] | None:

@@ -12,6 +12,7 @@ from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.site.gateway_file import Link
 
 EXCHANGE_S_MAX = 10.0
+LOOPBACK = "127.0.0.1"
 
 
 class Resending(NamedTuple):
@@ -22,6 +23,9 @@ class Resending(NamedTuple):
 
 
 class Exchanger:
+    loopback_source = ""
+    """The address from which to call this machine. The bench sets it, as one has too few ports."""
+
     def __init__(self, link: Link, secret: bytes, sender: bytes) -> None:
         self._link, self._client = link, OscoreClient(secret, sender)
         self._loop = asyncio.get_running_loop()
@@ -72,6 +76,8 @@ class Exchanger:
         self._socket = udp = socket.socket(family, kind)
         udp.setblocking(False)
         self._loop.add_reader(udp.fileno(), self._read, udp)
+        if self.loopback_source and address[0] == LOOPBACK:
+            udp.bind((self.loopback_source, 0))
         udp.connect(address)
         return udp
 

@@ -35,7 +35,7 @@ def feed(site: str, story: Story, folder: str, data: dict[str, str], name: str) 
     """`data` is each gateway's data folder. Goes on for a window after the story, then writes its tally."""
     settings = read_settings(Path(site))
     city = city_of([GatewayFile.load(site, gateway, settings).roster for gateway in data])
-    scene = Scene(story, city, story.live_s, story.end_s + story.timing.window_s)
+    scene = Scene(story, city, story.live_s, story.drained_s + story.timing.window_s)
     feeder = Feeder(Path(site), city, lambda gateway: Path(data[gateway]))
     gc.freeze()
     fed = feeder.play(scene.windows(story.timing), scene.outages)

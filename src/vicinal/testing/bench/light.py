@@ -31,6 +31,7 @@ from vicinal.gateway.intake import Intake
 from vicinal.gateway.service import CHORES_S, Gateway
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.datagrams import Datagrams
+from vicinal.gateway.uplink.udp_exchange import Exchanger
 from vicinal.live.field.feeder import Fed
 from vicinal.live.field.sensor_feed import TALLY
 from vicinal.live.scenario import Story
@@ -58,16 +59,20 @@ def processes_for(gateways: int, cores: int) -> int:
     return max(1, -(-gateways // GATEWAYS_MAX), min(cores, gateways // GATEWAYS_MIN))
 
 
+def _own_address() -> str:
+    """This process's loopback address, since one has ports for only 28,000 sockets. Only Linux has many."""
+    return str(IPv4Address(LOOPBACK) + os.getpid()) if sys.platform == "linux" else ""
+
+
 class _OwnAddressLoop(uvloop.Loop):
-    """Calls from a loopback address of its own, since one has ports for only 28,000 connections to a node."""
 
     async def create_connection(self, protocol_factory: Any, *address: Any, **options: Any) -> Any:
-        if sys.platform != "linux" or LOOPBACK not in address:
+        if not _own_address() or LOOPBACK not in address:
             return await super().create_connection(protocol_factory, *address, **options)
         with socket.socket() as caller:
             caller.setblocking(False)
             caller.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
-            caller.bind((str(IPv4Address(LOOPBACK) + os.getpid()), 0))
+            caller.bind((_own_address(), 0))
             await self.sock_connect(caller, address)
             return await super().create_connection(
                 protocol_factory, sock=socket.socket(fileno=caller.detach()), **options
@@ -199,7 +204,7 @@ class _Fleet:
 def run(site: str, story: Story, folder: str, data: dict[str, str], name: str) -> None:
     """Plays the story for the gateways in `data`, which has each one's folder. It runs until it is killed."""
     start_logging(name, logging.WARNING)
-    Datagrams.enabled = not story.https
+    Datagrams.enabled, Exchanger.loopback_source = not story.https, _own_address()
     import_module("cryptography")  # Its cipher is then used, which is quicker. See `site.auth.ccm`.
 
     async def play() -> None:

@@ -63,7 +63,8 @@ class _Observer:
     async def run(self) -> list[Wait]:
         story = self._story
         waits = await asyncio.gather(*map(self._follow, story.measured))
-        settled_s = max(story.end_s + story.timing.window_s * 0.6, story.at_s(story.late_span[1]) + SETTLE_S)
+        settled_s = story.drained_s + story.timing.window_s * 0.6
+        settled_s = max(settled_s, story.at_s(story.late_span[1]) + SETTLE_S)
         await asyncio.sleep(settled_s - time.time())
         await self._read_again(
             [wait.window for wait in sorted(waits, key=lambda wait: wait.sensor_s is None)]
