@@ -138,6 +138,7 @@ class Node:
                 lambda: self._server.crowded() or self._datagrams.crowded(),
                 member.witnesses.proof,
                 self._secret_for,
+                lambda patience_s: self._datagrams.tell_hedge_s(patience_s),
             ),
             background,
         )

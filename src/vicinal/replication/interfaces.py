@@ -47,6 +47,10 @@ class Intake:
         """After how long gateways whose datagrams are blocked turn to HTTPS. Zero if none sends any."""
         return 0.0
 
+    def patience_s(self) -> float:
+        """`Receipt.patience_s`"""
+        return 0.0
+
     def crowded(self) -> bool:
         """Whether gateways have lately had to queue for their handshakes."""
         return False

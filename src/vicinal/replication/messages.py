@@ -84,6 +84,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """`FloorClaim.own`"""
     rebuilt_before: int = 0
     """`NodeServices.rebuilt_before`"""
+    hedge_s: float = 0.0
+    """`Intake.hedge_s`"""
 
 
 class AskToken(Message, frozen=True, tag="AskToken"):

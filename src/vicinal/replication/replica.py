@@ -321,6 +321,7 @@ class Replica:
             taking_s=self.gatherer.taking_s(),
             lost_before=self.claim.own(),
             rebuilt_before=self.services.rebuilt_before(),
+            hedge_s=self.services.intake.hedge_s(),
         )
 
     def _held_window(self) -> int:

@@ -27,6 +27,7 @@ def act_as_large():
     """Only the spare connections are opened sooner, so that a run has them."""
     create.PATIENCE_S_A_GATEWAY = receipts.PATIENCE_S_A_GATEWAY = 50_000 * PATIENCE_S_A_GATEWAY / GATEWAYS
     transport_choice.STANDBY_PATIENCES = transport_choice.SECRET_PATIENCES = 1
+    transport_choice.CONTEXT_PATIENCES = 1
 
 
 def _within_history(schedule, story, sensors_city, sensors):

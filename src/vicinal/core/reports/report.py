@@ -362,6 +362,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The site's. Releases up to level 3 do not say."""
     secret: bytes = b""
     """The OSCORE Master Secret for datagrams to this node, if `Batch.token` asked and the node takes them."""
+    hedge_s: float = 0.0
+    """When a live report whose datagram has had no answer is to go elsewhere. Nodes wait for no later one."""
 
 
 def content_type(answer: bytes) -> str:

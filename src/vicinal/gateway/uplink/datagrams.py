@@ -155,6 +155,12 @@ class Datagrams:
         if self._all_blocked() != self._kept_blocked:
             self._keep()
 
+    def give_up(self, replica: int, after_s: float) -> None:
+        """Ends a request that has had no answer for so long. Its node may have restarted since."""
+        path = self._paths[replica]
+        if path.began_s is not None and time.monotonic() - path.began_s > after_s:
+            path.hang_up()
+
     async def take_turn(self, replica: int, patience_s: float) -> bool:
         """Whether `post` can be called, at once. An earlier request has `patience_s` in all to end."""
         path = self._paths[replica]

@@ -64,6 +64,8 @@ class Router:
         """The replicas that have been due a probe since any last came back."""
         self.patience_s = patience_s
         """From the last receipt. Its own past cannot tell a gateway where it will stand in the next queue."""
+        self.told_hedge_s = 0.0
+        """`Receipt.hedge_s`"""
 
     def order(self) -> list[int]:
         return sorted(range(len(self._replicas)), key=lambda i: self._replicas[i].down)
@@ -97,7 +99,9 @@ class Router:
         )
 
     def datagram_hedge_s(self) -> float:
-        return min(self.hedge_s(), datagram_hedge_s(self.patience_s, self._usual_s(self.patience_s / 10)))
+        """Nodes wait for what they have told. Only a path that they know to be slow gets longer."""
+        own_s = 2 * min(self._lately_s) if len(self._lately_s) == self._lately_s.maxlen else 0.0
+        return min(self.hedge_s(), max(datagram_hedge_s(self.patience_s), self.told_hedge_s, own_s))
 
     def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
         """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).

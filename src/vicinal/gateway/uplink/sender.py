@@ -271,14 +271,18 @@ class Uplink:
         datagram has had an answer by the end, the last attempt dials for it.
         """
         link, router, unanswered, began_s = self.link, self.router, list[int](), time.monotonic()
-        choice, datagrams, crowded, by_https = self._choice, link.datagrams, link.sparing, list[int]()
+        choice, datagrams, by_https = self._choice, link.datagrams, list[int]()
         by_datagram = choice.takes_datagram((order := choice.order())[0])
-        hedge_s = router.datagram_hedge_s() if by_datagram and not crowded else router.hedge_s(crowded)
+        hedge_s = router.datagram_hedge_s() if by_datagram else router.hedge_s(link.sparing)
 
         async def hedge(replica: int) -> int | None:
-            if (via := choice.for_hedge(replica, unanswered)) is Via.HTTPS:
-                by_https.append(replica)
-            return await attempt(replica, via, Need.RETRY if choice.silences else Need.HEDGE)
+            ways = choice.for_hedge(replica, unanswered, by_https)
+            by_https.extend(each for each, via in ways if via is Via.HTTPS)
+            # Whatever the budget, a new report tries two replicas, so that no one node's death holds it up.
+            is_owed = need is Need.NEW_REPORT and replica == order[1]
+            its_need = need if is_owed else Need.RETRY if choice.silences else Need.HEDGE
+            tries = [partial(attempt, each, via, its_need) for each, via in ways]
+            return await first_good(self._tasks, tries, lambda won: won is not None)
 
         async def last_resort() -> int | None:
             replica = choice.last_resort(order, by_https, began_s)
@@ -348,6 +352,7 @@ class Uplink:
         (batch, entries, clock, notices, started_s), receipt = exchange
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), min(receipt.patience_s, PATIENCE_S_MAX)
+        router.told_hedge_s = receipt.hedge_s
         core.notices.heard(notices)
         core.tally.losses.heard()
         returning = self._is_returning()
@@ -418,6 +423,8 @@ class Uplink:
                 router.resend_gaps_s(self._random.random(), known), lambda: budget.spend(Need.COPY)
             )
 
+        if need is Need.NEW_REPORT:
+            datagrams.give_up(replica, HEDGE_S_MAX)
         for challenges in range(1 + CHALLENGES_MAX):
             has_turn = await datagrams.take_turn(replica, max(router.hedge_s(), 2 * router.patience_s))
             if not has_turn or (was_open and not self._choice.takes_datagram(replica)):

@@ -17,8 +17,8 @@ from vicinal.gateway.uplink.http import Link
 from vicinal.gateway.uplink.replica_selection import STANDBY_S, Router
 from vicinal.gateway.uplink.send_budget import Need, SendBudget
 
-RETURN_PATIENCES, SECRET_PATIENCES, STANDBY_PATIENCES = 3, 24, 180
-"""Mean waits, in multiples of `Receipt.patience_s`. Three nodes then get 3,300, 400 or 55 calls a second."""
+RETURN_PATIENCES, CONTEXT_PATIENCES, SECRET_PATIENCES, STANDBY_PATIENCES = 3, 6, 24, 180
+"""Mean waits, in multiples of `Receipt.patience_s`. Three nodes get 3,300, 1,700, 400 or 55 calls a second."""
 ASKED_EVERY_S = 5.0
 FIRST_RESORT_S, RESORT_SILENCES = 0.1, 6
 """The first, divided by `Receipt.patience_s`, is the chance of dialling after a silent race. Each so many
@@ -70,9 +70,13 @@ class TransportChoice:
         first = self.order()[0]
         return first != replica and not self.is_cheap(replica) and self.takes_datagram(first)
 
-    def for_hedge(self, replica: int, unanswered: list[int]) -> Via:
-        in_doubt = any(map(self._datagrams.is_waiting, unanswered)) or not self._datagrams.is_open(replica)
-        return Via.HTTPS if in_doubt and self.is_cheap(replica) else Via.BEST
+    def for_hedge(self, replica: int, unanswered: list[int], by_https: list[int]) -> list[tuple[int, Via]]:
+        """If this replica has no connection, one that is open to another is tried beside its datagram."""
+        silent = any(map(self._datagrams.is_waiting, unanswered))
+        if self.is_cheap(replica):
+            return [(replica, Via.HTTPS if silent or not self._datagrams.is_open(replica) else Via.BEST)]
+        connected = list(filter(self._link.is_open, self.order())) if silent and not by_https else []
+        return [(replica, Via.BEST), *((each, Via.HTTPS) for each in connected[:1])]
 
     def last_resort(self, order: list[int], by_https: list[int], began_s: float) -> int | None:
         """The replica to try over HTTPS at the end of a race, unless the first one's datagram got through.
@@ -82,7 +86,7 @@ class TransportChoice:
         datagrams = self._datagrams
         if datagrams.answered_s(order[0]) > began_s and not datagrams.is_waiting(order[0]):
             return None
-        replica = max((each for each in order if each not in by_https), key=self._link.is_open)
+        replica = max([each for each in order if each not in by_https] or order, key=self._link.is_open)
         if self.is_cheap(replica):
             return replica
         self.silences, allowed_s = self.silences + 1, FIRST_RESORT_S * (1 + self.silences / RESORT_SILENCES)
@@ -116,7 +120,9 @@ class TransportChoice:
         heartbeat = replica == first and self._datagrams.is_open(replica)
         if self.budget.wait_s(Need.RETRY if replica == first or self._link.is_open(first) else Need.PROBE):
             return False
-        return heartbeat or self._may_call(RETURN_PATIENCES if replica <= first else SECRET_PATIENCES)
+        is_new = self._datagrams.answered_s(replica) == -math.inf  # A failover to it would need a challenge.
+        standby = CONTEXT_PATIENCES if is_new else SECRET_PATIENCES
+        return heartbeat or self._may_call(RETURN_PATIENCES if replica <= first else standby)
 
     def _beside_datagrams(self, due: list[int]) -> list[int]:
         """The replicas to probe over HTTPS: for a secret, as datagrams do not reach them, or as a standby."""

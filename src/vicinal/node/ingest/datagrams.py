@@ -33,6 +33,8 @@ _Queue = deque[tuple[bytes, udp.Source, float]]
 CROWDED_QUEUE_S, CROWDED_S = 2.5, 12.0
 WAITS_S = 40.0
 """The waits for receipts are added up over spans of this length."""
+TOLD_S = 15.0
+"""A gateway goes by the receipt for its last report, so a hedge that was told stands for at least this."""
 
 
 class DatagramServer:
@@ -47,6 +49,8 @@ class DatagramServer:
         self._waits = self._earlier_waits = 0, 0.0
         """How many were answered in this span and in the last, and their waits in all."""
         self._waits_since_s = self._crowded_s = -math.inf
+        self._told_s: dict[float, float] = {}
+        """The longest hedge of each of the last two spans of `TOLD_S`."""
         self.warnings: list[str] = []
         self.counters = Counter(link_datagrams=0, link_datagrams_taken=0, link_datagrams_shed=0)
 
@@ -54,8 +58,18 @@ class DatagramServer:
     def listening(self) -> bool:
         return self._port is not None
 
+    def tell_hedge_s(self, patience_s: float) -> float:
+        """For `Receipt.hedge_s`."""
+        hedge_s, span = self._needed_hedge_s(patience_s), monotonic() // TOLD_S
+        self._told_s = {each: self._told_s.get(each, 0.0) for each in (span - 1, span)}
+        self._told_s[span] = max(self._told_s[span], hedge_s)
+        return hedge_s
+
     def hedge_s(self, patience_s: float) -> float:
         """After how long gateways whose datagrams got no answer try elsewhere. Zero if none sends any."""
+        return max([self._needed_hedge_s(patience_s), *self._told_s.values()])
+
+    def _needed_hedge_s(self, patience_s: float) -> float:
         (count, total_s), (earlier_count, earlier_s) = self._waits, self._earlier_waits
         if not count or monotonic() - self._waits_since_s > 3 * WAITS_S:
             return 0.0

@@ -71,7 +71,10 @@ class CellIntake(Intake):
         self._frontends.pause(for_s)
 
     def hedge_s(self) -> float:
-        return self._datagrams.hedge_s(patience_s(self._site.newest, self._config.node))
+        return self._datagrams.hedge_s(self.patience_s())
+
+    def patience_s(self) -> float:
+        return patience_s(self._site.newest, self._config.node)
 
     def crowded(self) -> bool:
         return self._server.crowded()

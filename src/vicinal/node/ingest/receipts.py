@@ -37,8 +37,9 @@ class Receipts:
         crowded: Callable[[], bool],
         proof: Callable[[], ChainProof],
         secret_for: Callable[[str, str], bytes] = lambda gateway, token: b"",
+        hedge_s: Callable[[float], float] = lambda patience_s: 0.0,
     ) -> None:
-        self._secret_for = secret_for
+        self._secret_for, self._hedge_s = secret_for, hedge_s
         self._node, self._access, self._routes, self._resends = node, access, routes, resends
         self._crowded, self._proof = crowded, proof
         self.orders = GatewayOrders()
@@ -100,7 +101,8 @@ class Receipts:
             [],
             retry_after_s=CROWDED_RETRY_S * self._crowded(),
             plan=newest.number,
-            patience_s=patience_s(newest, self._node.name),
+            patience_s=(patient_s := patience_s(newest, self._node.name)),
+            hedge_s=self._hedge_s(patient_s),
             retracted=retractions[-1][1:] if retractions else None,
             gateways_s=clock.gateways_agreed_s(at_s) or 0.0,
             retractions=retractions,

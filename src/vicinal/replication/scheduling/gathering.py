@@ -23,7 +23,7 @@ from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.scheduling.gateway_sets import GatewaySet
 from vicinal.replication.scheduling.gathered import Gathered
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S_MAX, Redelivery
-from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
+from vicinal.replication.scheduling.watermark import FAILOVER_S, LIVE_S, Arrivals, stands_out
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
@@ -344,12 +344,19 @@ class Gatherer:
         missing, heard = self.arrivals.missing(window), self._peers.heard().values()
         paths = self._via.get(window - 1, {})
         healthy = self._healthy()
-        failing_over = any(not missing.isdisjoint(paths[name]) for name in paths.keys() - healthy)
+        stranded = sum(len(missing & paths[name]) for name in paths.keys() - healthy)
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
-        failing_over |= len(healthy) > 2 and self.arrivals.lacks_few(window)
+        failing_over = stranded > 0 or (len(healthy) > 2 and self.arrivals.lacks_few(window))
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
-        if len(missing) > BLOCKED_SHARE * len(self.arrivals.expected) and (hedge_s := self._intake.hedge_s()):
+        many = BLOCKED_SHARE * len(self.arrivals.expected)
+        if len(missing) > many and (
+            hedge_s := max([self._intake.hedge_s(), *(peer.hedge_s for peer in heard)])
+        ):
             due_s = max(due_s, hedge_s + HEDGE_ARRIVES_S)
+        if (
+            stranded > many
+        ):  # Those that are on HTTPS hedge later than the rest, and then no longer stand out.
+            due_s = max(due_s, min(self._intake.patience_s() + FAILOVER_S, RECONNECT_S))
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()

@@ -65,7 +65,6 @@ def _own_address() -> str:
 
 
 class _OwnAddressLoop(uvloop.Loop):
-
     async def create_connection(self, protocol_factory: Any, *address: Any, **options: Any) -> Any:
         if not _own_address() or LOOPBACK not in address:
             return await super().create_connection(protocol_factory, *address, **options)
