@@ -165,6 +165,9 @@ class Protocol:
         while True:
             yield await self.hints.get()
 
+    async def whole_status(self):
+        return await self.status()
+
     async def status(self):
         coverage = {"source": "shadow", "scope": "district", "kind": "pm25", "confidence": 0.95}
         health = {"coverage": [coverage | {"coverage": 0.97, "samples": 40}], "skipped_reports": 0}

@@ -136,7 +136,7 @@ class ReadNode:
 
     async def status(self) -> NodeStatus:
         """The replica's, with what this process knows added."""
-        own, trusted_from = await self.replica_status(), await self.upstream.trusted_from()
+        own, trusted_from = await self.reads.replica_status(whole=True), await self.upstream.trusted_from()
         degraded = defaultdict(list)
         for cell in self.current_cells(own):
             if floor := floor_of(self.catalog, cell, trusted_from.get(cell, [])):

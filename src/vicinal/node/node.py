@@ -335,7 +335,7 @@ class Node:
         since_s = self._reads.listening_since_s
         return "does not serve reads yet" if since_s is None or monotonic_s() < since_s + RETURN_S else ""
 
-    def _status(self) -> NodeStatus:
+    def _status(self, whole: bool = True) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
         diagnoses = diagnose(vitals := self._monitor.vitals(self._cells.values()))
@@ -361,8 +361,8 @@ class Node:
             clock_offset_s=wall_s - now_s,
             peers=peers,
             cells=[cell.status() for cell in awake],
-            gateways=self._ingest.gateway_statuses(),
-            hubs=self._ingest.hub_statuses(),
+            gateways=self._ingest.gateway_statuses() if whole else [],
+            hubs=self._ingest.hub_statuses() if whole else [],
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
             warnings=[
@@ -374,7 +374,7 @@ class Node:
                 *(each for cell in awake for each in cell.warnings()),
             ],
             counters={**self._ingest.counters, **link, **self._datagrams.counters},
-            fallen_back=self._ingest.fallen_back(),
+            fallen_back=self._ingest.fallen_back() if whole else 0,
             deleted_before=self._member.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),

@@ -150,6 +150,10 @@ class ParentUpstream:
         told: reader.StatusReply = await self.connection.call(reader.AskStatus(), CONFIRM_S)
         return told.status
 
+    async def whole_status(self) -> NodeStatus:
+        told: reader.StatusReply = await self.connection.call(reader.AskStatus(whole=True), CONFIRM_S)
+        return told.status
+
     async def obstacles_to_stopping(self) -> list[str]:
         told: Obstacles = await self.connection.call(AskToStop(), SUBMIT_S)
         return told.reasons

@@ -44,7 +44,7 @@ class ReadProcess:
         cells: Mapping[str, HeldCell],
         background: Background,
         access: Access,
-        status: Callable[[], NodeStatus],
+        status: Callable[[bool], NodeStatus],
         submit: Callable[[str, bytes], Awaitable[tuple[int, bytes]]],
         check_plan: Callable[[int], None],
         may_last: Callable[[int], bool],
@@ -174,8 +174,8 @@ class ReadProcess:
                 holds = await self._cell(claims[0].cell).confirm(claims)
                 self._check_plan(plan)
                 return asks.Confirmed(holds)
-            case asks.AskStatus():
-                return asks.StatusReply(self._status())
+            case asks.AskStatus(whole):
+                return asks.StatusReply(self._status(whole))
             case asks.AskDecidable(cell):
                 replica = self._cell(cell).replica
                 return asks.Decidable(replica.decidable() & replica.gaps.readable)

@@ -171,7 +171,10 @@ class Upstream(Protocol):
     def commits(self) -> AsyncIterator[tuple[str, int, int]]:
         """(cell, window, serial) as values reach this node's disk. A hint: some may be skipped."""
 
-    async def status(self) -> NodeStatus: ...
+    async def status(self) -> NodeStatus:
+        """With no gateways or hubs, since a large site may have tens of thousands in trouble."""
+
+    async def whole_status(self) -> NodeStatus: ...
 
     async def obstacles_to_stopping(self) -> list[str]:
         """Why this node must not be stopped now, by what its peers say after this call began."""

@@ -97,7 +97,7 @@ class Coordinator:
         self._changes: dict[str, asyncio.Future[bool]] = {}
         self._followers: dict[str, asyncio.Task[None]] = {}
         self._followed_s: dict[str, float] = {}
-        self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
+        self._statuses: Coalescer[bool, NodeStatus] = Coalescer(self._ask_status)
         self._begun_before = 1
         """Every plan whose first window is before this may have published."""
         self._time = -math.inf, -math.inf
@@ -117,12 +117,12 @@ class Coordinator:
         for entry, _ in await self.newest_entries():
             self._catalog.site.named(entry.cell, entry.summary.configuration)
 
-    def replica_status(self) -> Awaitable[NodeStatus]:
+    def replica_status(self, whole: bool = False) -> Awaitable[NodeStatus]:
         """Readers that ask together share one call."""
-        return self._statuses.join(None)
+        return self._statuses.join(whole)
 
-    async def _ask_status(self, _: list[None]) -> list[NodeStatus]:
-        return [await self._upstream.status()]
+    async def _ask_status(self, wholes: list[bool]) -> list[NodeStatus]:
+        return [await (self._upstream.whole_status() if any(wholes) else self._upstream.status())] * len(wholes)
 
     async def _may_have_begun(self, cell: str) -> bool:
         """False only if its first close is well ahead, and the plan before it has yet to end.

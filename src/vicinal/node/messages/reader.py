@@ -61,6 +61,9 @@ class Confirmed(Message, frozen=True, tag="Confirmed"):
 class AskStatus(Message, frozen=True, tag="AskStatus"):
     """Answered by `StatusReply`."""
 
+    whole: bool = False
+    """Whether with the gateways and the hubs."""
+
 
 class StatusReply(Message, frozen=True, tag="Status"):
     status: NodeStatus
