@@ -105,3 +105,5 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 
 **The question.** Why does the main process take three times as long for a report on these machines as on loopback, and what does the wait consist of at
 50,000 gateways? Six shared cores cannot carry that load. The smallest cluster that can has three 2-core nodes 20 ms apart, six machines of gateways and one observer.
+
+`many` itself needs 32 cores, which this machine could not spare. So one borrowed machine ran it with each window's phases logged, to show what its wait consists of.

@@ -43,6 +43,7 @@ async def window_us(server: DatagramServer, caller: socket.socket, clients: list
             caller.send(client.request(BATCH))
         began_s = time.thread_time()
         await server.drained()
+        await asyncio.sleep(0)
         spent_s += time.thread_time() - began_s
         assert all(client.hear(caller.recv(2000)).code == code for client in some)
     return 1e6 * spent_s / len(clients)

@@ -18,7 +18,7 @@ from vicinal.core.reports import coap
 from vicinal.gateway.uplink import send_budget
 from vicinal.gateway.uplink.oscore_client import OscoreClient
 from vicinal.gateway.uplink.send_budget import Need, SendBudget
-from vicinal.node.ingest import datagrams, udp
+from vicinal.node.ingest import datagrams
 from vicinal.site.auth.bearer import sender_id
 from vicinal.site.gateway_file import Secret
 
@@ -38,7 +38,6 @@ class Site:
         monkeypatch.setattr(datagrams, "REQUESTS_AT_ONCE", 4)
         monkeypatch.setattr(datagrams, "CHALLENGES_AT_ONCE", 1, raising=False)
         monkeypatch.setattr(send_budget, "time", SimpleNamespace(monotonic=self.loop.time))
-        monkeypatch.setattr(udp, "send", lambda data, hear: self.spend(PACKET_S) or hear(data))
         self.server = datagrams.DatagramServer(self, self.take_round)
         self.server._port = self
 
@@ -49,6 +48,10 @@ class Site:
         read, self.socket = self.socket, []
         self.spend(PACKET_S * len(read))
         return [] if self.silent else read
+
+    def send(self, data, hear):
+        self.spend(PACKET_S)
+        hear(data)
 
     def secrets(self, kid):
         self.spend(CHALLENGE_S)

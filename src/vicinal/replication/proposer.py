@@ -1,6 +1,7 @@
 """Takes one window to its next serial."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from random import Random
@@ -30,6 +31,7 @@ from vicinal.replication.permissions import VOTE, ReplicaPermissions
 from vicinal.replication.recovery.anti_entropy import RECENT_WINDOWS
 from vicinal.replication.store import Ballot, Value
 
+log = logging.getLogger(__name__)
 TRIES = 6
 BACKOFF_S = 0.03
 RIVAL_S = 3.0
@@ -185,6 +187,9 @@ class Proposer:
             nack = await self._try(value, due)
             if nack is None:
                 return
+            log.debug(
+                "window %d of cell %s is promised to %s", value.window, self._config.cell, nack.promised
+            )
             self._round = max(self._round, nack.promised[0])
             await asyncio.sleep(self._random.uniform(0.2, 1) * BACKOFF_S * 2**attempt)
             if await self._rival_wins(value):

@@ -287,7 +287,7 @@ class Replica:
         return [self.state.write_failure, *self.peers.problems(), *disputes]
 
     def _heartbeat(self, hello: Hello) -> Heartbeat:
-        clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure()
+        clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure(self.services.intake.patience_s())
         boot, returns = hello.returns_known
         return Heartbeat(
             wall_s=clock.wall_s(),

@@ -3,6 +3,7 @@
 import importlib
 import re
 import sys
+from contextlib import suppress
 
 from benchmarks.recovery.level_before import unpack_level_before
 
@@ -16,6 +17,8 @@ def adapt(package, kernel):
     process.boot_id = lambda: f"{kernel.process.machine.booted_s:.3f}"
     process.kernel_clock = lambda: process.KernelClock(synchronised=True)
     process.core_count = lambda: CORES
+    with suppress(ImportError):  # The C extension would call the real kernel. Old releases have no datagrams.
+        importlib.import_module(f"{package}.node.ingest.udp").UdpPort.batches = False
     cell = importlib.import_module(f"{package}.node.cell")
     config = cell.ReplicaConfig  # A module's global names the process, and here all share the module.
     cell.ReplicaConfig = lambda *given, **named: config(*given, **named | {"process": kernel.process.image})

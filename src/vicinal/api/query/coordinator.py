@@ -122,7 +122,9 @@ class Coordinator:
         return self._statuses.join(whole)
 
     async def _ask_status(self, wholes: list[bool]) -> list[NodeStatus]:
-        return [await (self._upstream.whole_status() if any(wholes) else self._upstream.status())] * len(wholes)
+        return [await (self._upstream.whole_status() if any(wholes) else self._upstream.status())] * len(
+            wholes
+        )
 
     async def _may_have_begun(self, cell: str) -> bool:
         """False only if its first close is well ahead, and the plan before it has yet to end.

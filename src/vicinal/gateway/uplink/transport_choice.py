@@ -18,7 +18,7 @@ from vicinal.gateway.uplink.replica_selection import STANDBY_S, Router
 from vicinal.gateway.uplink.send_budget import Need, SendBudget
 
 RETURN_PATIENCES, CONTEXT_PATIENCES, SECRET_PATIENCES, STANDBY_PATIENCES = 3, 6, 24, 180
-"""Mean waits, in multiples of `Receipt.patience_s`. Three nodes get 3,300, 1,700, 400 or 55 calls a second."""
+"""Mean waits, in multiples of `Receipt.patience_s`. Three nodes get 3,300, 1,700, 400 or 55 a second."""
 ASKED_EVERY_S = 5.0
 FIRST_RESORT_S, RESORT_SILENCES = 0.1, 6
 """The first, divided by `Receipt.patience_s`, is the chance of dialling after a silent race. Each so many

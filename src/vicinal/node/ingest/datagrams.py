@@ -39,7 +39,7 @@ TOLD_S = 15.0
 
 class DatagramServer:
     def __init__(self, keyring: Keyring, take_round: Callable[[list[Arrival]], None]) -> None:
-        self._oscore, self._take_round = OscoreServer(keyring, udp.send), take_round
+        self._oscore, self._take_round = OscoreServer(keyring, self._send), take_round
         self._port: udp.UdpPort | None = None
         self._queue, self._newcomers = _Queue(), _Queue()
         self._left_s = math.inf
@@ -124,6 +124,10 @@ class DatagramServer:
         if self._queue and not self._next_round:
             self._round()
         return len(read)
+
+    def _send(self, data: bytes, source: udp.Source) -> None:
+        if self._port:
+            self._port.send(data, source)
 
     def _count_down(self, turns: int) -> None:
         if turns and monotonic() - self._left_s < SLICE_S:

@@ -1,5 +1,6 @@
 """Whether this replica is much slower than its peers, in disk, network or CPU."""
 
+import logging
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,11 +9,14 @@ from statistics import median_low
 from vicinal.aio import monotonic_s
 from vicinal.replication.peers import Peers
 
+log = logging.getLogger(__name__)
 SYNCS, ROUND_TRIPS = 4, 3
 """On the way from a report to its published window."""
 HICCUP_S = 0.4
 """A write in progress counts only for as long as it has lasted beyond this."""
 SLOW_RATIO, SLOW_MARGIN_S = 2.5, 0.5
+MARGIN_PATIENCES = 0.4
+"""In a large site, taking over a replica's work would cost its peers about this, and timings vary as much."""
 MEMORY_S = 15.0
 """A replica still counts as slow for as long again as it has been so, up to this."""
 LASTING_S = 5.0
@@ -41,11 +45,15 @@ class Pace:
             self._syncing_s.remove(began_s)
             self._syncs_s.append(monotonic_s() - began_s)
 
-    def measure(self) -> dict[str, float]:
+    def measure(self, patience_s: float = 0.0) -> dict[str, float]:
         """How long each part of this replica would take over a window. It also updates `slow`."""
         ours_s = self._parts_s()
         now_s = monotonic_s()
-        if sum((excess_s := self._excess_s(ours_s)).values()) > SLOW_MARGIN_S:
+        if sum((excess_s := self._excess_s(ours_s)).values()) > max(
+            SLOW_MARGIN_S, MARGIN_PATIENCES * patience_s
+        ):
+            if not self.slow:
+                log.debug("slow, at %s", ours_s)
             self._slow_part = max(excess_s, key=excess_s.__getitem__)
             self._slow_since_s = self._slow_since_s if self.slow else now_s
             self._slow_until_s = now_s + min(now_s - self._slow_since_s, MEMORY_S)
