@@ -78,6 +78,7 @@ class Ports:
 
     def __init__(self, centre, stack):
         self.centre, self.drops, self._tasks = centre, lambda data: False, set()
+        self.servers = []
         for replica, link in zip(centre.replicas, centre.file.links, strict=True):
             keyring = NodeKeyring(paths.node_key(centre.site.path, link.name), Access(centre.site.path))
             replica.secret_for = keyring.secret_for
@@ -85,6 +86,7 @@ class Ports:
                 contextlib.closing(DatagramServer(keyring, partial(self._take, replica)))
             )
             server.listen(link.host, link.port)
+            self.servers.append(server)
             server._oscore.hear = partial(self._unless_dropped, server._oscore.hear)
 
     def _unless_dropped(self, hear, data, *rest):

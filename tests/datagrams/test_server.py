@@ -9,9 +9,10 @@ import pytest
 import uvloop
 
 from tests.datagrams.ends import KID, SECRET, OneToken, post
+from tests.native import needs_extension
 from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
-from vicinal.node.ingest import udp
+from vicinal.node.ingest import datagrams, udp
 from vicinal.node.ingest.datagrams import DatagramServer
 
 linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's loopback and SO_REUSEPORT")
@@ -60,7 +61,49 @@ def test_aiocoap_is_served_through_restarts_of_both_ends(port):
     assert len(taken) == 550
 
 
+@pytest.fixture(params=[pytest.param(True, marks=needs_extension), False], ids=["batched", "singly"])
+def either_way(request, monkeypatch):
+    monkeypatch.setattr(udp.UdpPort, "batches", request.param)
+
+
 @linux
+@pytest.mark.usefixtures("either_way")
+@pytest.mark.parametrize("host", ["127.0.0.1", "0.0.0.0"])
+def test_each_of_many_callers_gets_its_own_answer_whatever_its_length(port, host):
+    async def story(stack):
+        server, read = stack.enter_context(contextlib.closing(udp.UdpPort(host, port))), []
+        callers = {
+            bytes([at]) * 9 * at: stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            for at in range(200)
+        }
+        for data, caller in callers.items():
+            caller.settimeout(10)
+            caller.sendto(data, ("127.0.0.1", port))
+            read += server.read() if len(data) % 70 == 0 else []
+        read += server.read()
+        server.send(bytes(70_000), read[0][1])  # It is too long, and must not hold up the rest.
+        for data, source in read:
+            server.send(b"to " + data, source)
+        await asyncio.sleep(0)
+        assert all(each.recv(9000) == b"to " + data[: coap.BYTES_MAX + 1] for data, each in callers.items())
+
+    with contextlib.ExitStack() as stack:
+        uvloop.run(story(stack))
+
+
+def test_a_node_waits_for_the_longest_hedge_that_gateways_may_still_go_by(monkeypatch):
+    server, now_s = DatagramServer(OneToken(), print), 1000.0
+    monkeypatch.setattr(datagrams, "monotonic", lambda: now_s)
+    server._waits, server._waits_since_s = (1, 0.9), now_s
+    told_s = server.tell_hedge_s(5.0)
+    server._waits, now_s = (100, 0.9), now_s + 14
+    assert server.tell_hedge_s(5.0) == 1.5 < told_s == server.hedge_s(5.0)
+    now_s += 30
+    assert server.tell_hedge_s(5.0) == 1.5 == server.hedge_s(5.0)
+
+
+@linux
+@pytest.mark.usefixtures("either_way")
 @pytest.mark.parametrize(("host", "called"), [("0.0.0.0", "127.0.0.5"), ("::", "::1")])
 def test_a_node_with_several_addresses_answers_from_the_one_that_was_called(port, host, called):
     async def story():
@@ -77,6 +120,7 @@ def test_a_node_with_several_addresses_answers_from_the_one_that_was_called(port
 
 
 @linux
+@pytest.mark.usefixtures("either_way")
 def test_a_burst_outlasts_small_buffers_and_is_all_handed_on_when_drained(port, monkeypatch):
     def capped(*arguments, **options):
         (bound := bind(*arguments, **options)).setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 106_496)

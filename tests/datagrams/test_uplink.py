@@ -13,6 +13,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.uplink import datagrams, secrets, sender, transport_choice, udp_exchange
 from vicinal.gateway.uplink.replica_selection import Router
+from vicinal.gateway.uplink.send_budget import Need, SendBudget
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.uplink.transport_choice import STANDBY_PATIENCES, TransportChoice, Via
 from vicinal.site.auth import credentials
@@ -130,6 +131,21 @@ def test_in_a_large_site_silence_brings_few_copies_and_then_none(play, monkeypat
             ports.drops = lambda data: sent.append(data) or True
             await until(lambda: len(set(sent)) >= 6, 60)
         assert len(set(sent)) < len(sent) <= len(set(sent)) + 3 and ports.connections() == [0, 0, 0]
+
+    monkeypatch.setattr(transport_choice, "FIRST_RESORT_S", 0.0)
+    play(story, large=True)
+
+
+def test_in_a_large_site_a_new_report_tries_two_replicas_however_long_the_silence(play, monkeypatch):
+    async def story(centre, ports):
+        async with gateway_of(centre):
+            await ports.next_report(by_datagram=True)
+            monkeypatch.setattr(SendBudget, "wait_s", lambda _, need: 60.0 * (need is not Need.NEW_REPORT))
+            monkeypatch.setattr(Router, "failed", lambda *_: None)
+            monkeypatch.setattr(Router, "datagram_hedge_s", lambda _: 0.3)
+            ports.servers[0].close()
+            for _ in range(3):
+                await ports.next_report(by_datagram=True)
 
     monkeypatch.setattr(transport_choice, "FIRST_RESORT_S", 0.0)
     play(story, large=True)

@@ -111,3 +111,12 @@ def test_a_backlog_avoids_a_hung_replica_until_it_answers_or_all_are_hung():
     assert router.order_for_backlog() == [0, 1]
     router.ended(0, 5.0, answered=True)
     assert router.order_for_backlog() == [0]
+
+
+def test_a_datagram_is_hedged_when_the_nodes_have_told_however_slow_one_receipt_was():
+    router = Router(3, patience_s=5.0)
+    for round_trip_s in 0.2, 9.0, 9.0:
+        router.answered(0, 0.0, round_trip_s, stored=True)
+    assert router.datagram_hedge_s() == 1.5
+    router.told_hedge_s = 2.2
+    assert router.datagram_hedge_s() == 2.2

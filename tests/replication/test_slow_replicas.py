@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.replication.playing import deliver, play
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
+from vicinal.replication.interfaces import Intake
 from vicinal.replication.store import Claim, StoredReport, digest_of
 
 GATEWAYS = [f"g{number}" for number in range(12)]
@@ -25,7 +26,7 @@ class City:
             judged(value, now_s)
             self.first.setdefault(value.window, (now_s - TIMING.close_s(value.window), len(value.used_ids())))
 
-        self.held_up = {}
+        self.held_up, self.own_hedges_s = {}, {}
         world.judge.commit = commit
         world.tasks.spawn(self._report())
 
@@ -41,7 +42,7 @@ class City:
     async def _send(self, hosts, name, report):
         if self.held_up.get(report.window) == name:
             await asyncio.sleep(1.2)
-        await deliver(self.world, hosts, name, report, self.hedge_s)
+        await deliver(self.world, hosts, name, report, self.own_hedges_s.get(name, self.hedge_s))
 
     async def watch(self, seconds):
         """The worst wait of the windows that close in that time, and the fewest gateways in one."""
@@ -117,6 +118,16 @@ def test_the_gateways_of_a_paused_replica_are_waited_for_until_they_come_elsewhe
         wait_s, fewest = await city.watch(2)
         assert wait_s < wait_s_max and fewest == len(GATEWAYS)
 
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_in_a_large_site_the_last_gateway_of_a_paused_replica_is_waited_for(seed, monkeypatch):
+    async def story(city, *hosts):
+        city.own_hedges_s, hosts[seed].frozen_until_s = {GATEWAYS[seed]: 2.9}, monotonic_s() + 60
+        assert (await city.watch(2))[1] == len(GATEWAYS)
+
+    monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
     after_a_calm_start(story, seed)
 
 

@@ -58,7 +58,7 @@ def reads_use_the_first_list():
 @mutant(Promise.HEARD, ["block-datagrams"], windows=8)
 def hedges_go_as_datagrams_too():
     """HTTPS is then only the last resort. See `journal/datagrams.md`."""
-    yield patch.object(TransportChoice, "for_hedge", lambda *_: Via.BEST)
+    yield patch.object(TransportChoice, "for_hedge", lambda _, replica, *__: [(replica, Via.BEST)])
 
 
 @mutant(Promise.HEARD, ["block-datagrams"], windows=8, large=True)

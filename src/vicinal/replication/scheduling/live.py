@@ -254,7 +254,9 @@ class LiveScheduler:
         if "concluded" in ages_s:
             ages_s["chosen"] = gatherer.age_s(window)
         phases = ", ".join(f"{phase} at {age_s:.3f} s" for phase, age_s in ages_s.items())
-        log.debug("window %d of cell %s: %s", window, self._config.cell, phases)
+        log.debug(
+            "window %d of cell %s: %s; %d heard, %d missing", window, self._config.cell, phases, *drafted
+        )
 
     async def _hurry(self, window: int) -> None:
         """Runs beside a proposal."""
