@@ -26,6 +26,8 @@ from vicinal.node.ingest.submission import Arrival
 
 log = logging.getLogger(__name__)
 QUEUED_MAX = 100_000
+LOOK_S = 0.004
+"""Between looks at the sockets while datagrams keep coming, as waking for one costs more than taking it."""
 SLICE_S_MAX, CHALLENGES_AT_ONCE = 0.04, 32
 NEWEST_FIRST_S = 3.0
 _Queue = deque[tuple[bytes, udp.Source, float]]
@@ -45,6 +47,7 @@ class DatagramServer:
         self._left_s = math.inf
         """When the last round left some waiting."""
         self._next_round: asyncio.Handle | None = None
+        self._next_look: asyncio.Handle | None = None
         self._progress = Signal()
         self._waits = self._earlier_waits = 0, 0.0
         """How many were answered in this span and in the last, and their waits in all."""
@@ -89,11 +92,11 @@ class DatagramServer:
             ]
             log.warning("%s", *self.warnings)
         else:
-            asyncio.get_running_loop().add_reader(self._port.fileno(), self._read)
+            asyncio.get_running_loop().add_reader(self._port.fileno(), self._wake, self._port)
 
     def close(self) -> None:
-        if self._next_round:
-            self._next_round.cancel()
+        for handle in filter(None, (self._next_round, self._next_look)):
+            handle.cancel()
         if self._port:
             asyncio.get_running_loop().remove_reader(self._port.fileno())
             self._port.close()
@@ -113,6 +116,20 @@ class DatagramServer:
     def busy(self) -> bool:
         """Whether a round has left datagrams waiting."""
         return self._next_round is not None
+
+    def _wake(self, port: udp.UdpPort) -> None:
+        asyncio.get_running_loop().remove_reader(port.fileno())
+        self._look(port)
+
+    def _look(self, port: udp.UdpPort) -> None:
+        loop, count = asyncio.get_running_loop(), 0
+        try:
+            count = self._read()
+        finally:
+            if count:
+                self._next_look = loop.call_later(LOOK_S if count < REQUESTS_AT_ONCE else 0, self._look, port)
+            else:
+                loop.add_reader(port.fileno(), self._wake, port)
 
     def _read(self) -> int:
         """Returns how many there were."""
@@ -157,22 +174,23 @@ class DatagramServer:
         self._progress.fire()
 
     def _hear_some(self, now_s: float) -> list[Arrival]:
-        queue, newcomers, oscore, arrivals = self._queue, self._newcomers, self._oscore, list[Arrival]()
-        source = queue or newcomers
-        newest_first = now_s - source[0][2] > NEWEST_FIRST_S
-        take, sorting = source.pop if newest_first else source.popleft, source is queue
-        for _ in range(min(len(source), REQUESTS_AT_ONCE if sorting else CHALLENGES_AT_ONCE)):
-            data, sender, read_s = waiting = take()
-            if sorting and oscore.needs_challenge(data):
-                if newcomers and read_s < newcomers[-1][2]:  # It keeps their order, and they wait as long.
-                    waiting = data, sender, newcomers[-1][2]
-                newcomers.append(waiting)
-            elif each := oscore.hear(data, sender, read_s):
-                reply, waited_s = partial(self._reply, each), now_s - read_s
+        queue, hear, answer, arrivals = self._queue or self._newcomers, self._oscore.hear, self._reply, []
+        take = queue.pop if now_s - queue[0][2] > NEWEST_FIRST_S else queue.popleft
+        postpone = self._postpone if queue is self._queue else None
+        for _ in range(min(len(queue), REQUESTS_AT_ONCE if postpone else CHALLENGES_AT_ONCE)):
+            data, sender, read_s = take()
+            if each := hear(data, sender, read_s, postpone):
+                reply, waited_s = partial(answer, each), now_s - read_s
                 arrivals.append(
                     Arrival(each.gateway, each.body, reply, waited_s, each.echo_age_s, each.returned)
                 )
         return arrivals
+
+    def _postpone(self, data: bytes, sender: udp.Source, read_s: float) -> None:
+        """It keeps the newcomers' order, and they wait as long."""
+        self._newcomers.append(
+            (data, sender, max(read_s, self._newcomers[-1][2]) if self._newcomers else read_s)
+        )
 
     def _reply(self, request: Request[udp.Source], status: int, body: bytes) -> None:
         if len(body) > request.room:

@@ -47,6 +47,7 @@ _ANSWER = b"%%c%c%%b%b\xff%%b" % (coap.CHANGED, coap.oscore_option(b""))
 _Whole = tuple[int, bytes]
 """An answer's code and body."""
 Source = TypeVar("Source")
+Postpone = Callable[[bytes, Source, float], None]
 
 
 class Keyring(Protocol):
@@ -130,23 +131,21 @@ class OscoreServer(Generic[Source]):
         if (now := (self._keyring.serials(), self._keyring.revision())) != (self._serials, self._revision):
             self._epoch, (self._serials, self._revision) = self._epoch + 1, now
 
-    def needs_challenge(self, data: bytes) -> bool:
-        """Whether it seems to be in no context yet, so that it would cost much and bring no report."""
-        if found := _USUAL_ENVELOPE(data):
-            session = self._sessions.get(found[6])
-            return session is None or session.id_context != found[5]
-        envelope = _read_envelope(data)
-        return envelope is not None and len(envelope.id_context) == SHARE_BYTES
-
-    def hear(self, data: bytes, source: Source, came_s: float) -> Request[Source] | None:
+    def hear(
+        self, data: bytes, source: Source, came_s: float, postpone: Postpone[Source] | None = None
+    ) -> Request[Source] | None:
         """The request, if it is new and authentic. A copy is not decrypted.
 
-        It gets the same answer, unless that left after it came.
+        It gets the same answer, unless that left after it came. One that needs a challenge, and so would
+        cost much and bring no report, is left to any `postpone`.
         """
-        if (envelope := _read_usual_envelope(data) or _read_envelope(data)) is None:
+        if (envelope := (usual := _read_usual_envelope(data)) or _read_envelope(data)) is None:
             return None
         session = self._sessions.get(envelope.kid)
         if session is None or session.id_context != envelope.id_context:
+            if postpone and (usual or len(envelope.id_context) == SHARE_BYTES):
+                postpone(data, source, came_s)
+                return None
             session = self._meet(envelope, source, came_s)
         if session is None:
             return None

@@ -1,16 +1,19 @@
 """AES-CCM, from an OpenSSL that this process has already loaded.
 
-`cryptography` is the quicker, but has its own copy of OpenSSL, which would add 8 MB to a gateway's memory.
-So a process that has not imported it calls the copy that `ssl` uses, where that can be reached.
+The C extension is the quickest, and calls the copy that `ssl` uses. Without it `cryptography` is, but its own
+copy would add 8 MB to a gateway's memory. So a process that has not imported it goes through `ctypes`.
 """
 
 import ctypes
+import os
 import sys
 from collections.abc import Callable
 from ctypes import byref, c_char_p, c_int, c_void_p
 from functools import cache
 from importlib import import_module
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
+
+from vicinal import native
 
 _SET_NONCE_BYTES, _GET_TAG, _SET_TAG = 0x9, 0x10, 0x11
 _SIGNATURES = {
@@ -38,6 +41,10 @@ class Library(NamedTuple):
 
 @cache
 def library() -> Library:
+    if native.compiled and native.compiled.load_ccm(
+        os.fsencode(getattr(import_module("_ssl"), "__file__", ""))
+    ):
+        return Library(CompiledCcm, ValueError)
     if "cryptography" not in sys.modules and libcrypto():
         return Library(SharedCcm, ValueError)
     from cryptography.exceptions import InvalidTag
@@ -57,6 +64,24 @@ def libcrypto() -> ctypes.PyDLL | None:
     except (OSError, AttributeError):
         return None
     return found
+
+
+class CompiledCcm:
+    """As `SharedCcm`, once `library` has chosen it. Nonces must have 13 bytes."""
+
+    __slots__ = ("_key", "_tag_bytes")
+    _compiled: Any = native.compiled
+
+    def __init__(self, key: bytes, tag_bytes: int) -> None:
+        self._key, self._tag_bytes = key, tag_bytes
+
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes) -> bytes:
+        sealed: bytes = self._compiled.seal_ccm(self._key, self._tag_bytes, nonce, data, associated_data)
+        return sealed
+
+    def decrypt(self, nonce: bytes, data: bytes, associated_data: bytes) -> bytes:
+        plain: bytes = self._compiled.open_ccm(self._key, self._tag_bytes, nonce, data, associated_data)
+        return plain
 
 
 class SharedCcm:

@@ -204,7 +204,7 @@ def run(site: str, story: Story, folder: str, data: dict[str, str], name: str) -
     """Plays the story for the gateways in `data`, which has each one's folder. It runs until it is killed."""
     start_logging(name, logging.WARNING)
     Datagrams.enabled, Exchanger.loopback_source = not story.https, _own_address()
-    import_module("cryptography")  # Its cipher is then used, which is quicker. See `site.auth.ccm`.
+    import_module("cryptography")  # Without the C extension, its cipher is the quicker. See `site.auth.ccm`.
 
     async def play() -> None:
         async with asyncio.TaskGroup() as tasks:
