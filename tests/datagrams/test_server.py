@@ -12,8 +12,9 @@ from tests.datagrams.ends import KID, SECRET, OneToken, post
 from tests.native import needs_extension
 from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
-from vicinal.node.ingest import datagrams, udp
+from vicinal.node.ingest import udp
 from vicinal.node.ingest.datagrams import DatagramServer
+from vicinal.node.ingest.hedges import Hedges
 
 linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's loopback and SO_REUSEPORT")
 
@@ -91,15 +92,15 @@ def test_each_of_many_callers_gets_its_own_answer_whatever_its_length(port, host
         uvloop.run(story(stack))
 
 
-def test_a_node_waits_for_the_longest_hedge_that_gateways_may_still_go_by(monkeypatch):
-    server, now_s = DatagramServer(OneToken(), print), 1000.0
-    monkeypatch.setattr(datagrams, "monotonic", lambda: now_s)
-    server._waits, server._waits_since_s = (1, 0.9), now_s
-    told_s = server.tell_hedge_s(5.0)
-    server._waits, now_s = (100, 0.9), now_s + 14
-    assert server.tell_hedge_s(5.0) == 1.5 < told_s == server.hedge_s(5.0)
-    now_s += 30
-    assert server.tell_hedge_s(5.0) == 1.5 == server.hedge_s(5.0)
+def test_the_hedge_follows_the_last_receipts_and_a_node_waits_for_what_it_has_told():
+    hedges, seen_s = Hedges(10), []
+    assert hedges.longest_s(5.0, 0.0) == 0
+    for window, last_s in enumerate((1.99, 0.3, 0.3, 0.3, 0.3)):
+        for wait_s in *(last_s * at / 999 for at in range(1000)), 9.0:
+            hedges.note_receipt(wait_s, 10.0 * window)
+        seen_s.append((hedges.longest_s(5.0, 10.0 * window), hedges.tell_s(5.0, 10.0 * window)))
+    assert seen_s == [(2.5, 2.5), (2.5, 2.5), (2.5, 1.0), (1.0, 1.0), (1.0, 1.0)]
+    assert hedges.longest_s(5.0, 500.0) == 0
 
 
 @linux

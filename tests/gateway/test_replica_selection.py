@@ -117,6 +117,6 @@ def test_a_datagram_is_hedged_when_the_nodes_have_told_however_slow_one_receipt_
     router = Router(3, patience_s=5.0)
     for round_trip_s in 0.2, 9.0, 9.0:
         router.answered(0, 0.0, round_trip_s, stored=True)
-    assert router.datagram_hedge_s() == 1.5
+    assert router.datagram_hedge_s() == 1.0
     router.told_hedge_s = 2.2
     assert router.datagram_hedge_s() == 2.2

@@ -143,7 +143,9 @@ class Node:
             background,
         )
         self._keyring = NodeKeyring(paths.node_key(site.path, name), access)
-        self._datagrams = DatagramServer(self._keyring, self._ingest.take_round)
+        self._datagrams = DatagramServer(
+            self._keyring, self._ingest.take_round, site.settings.timing.window_s
+        )
         self._frontends = Frontends([str(site.path), name], access, self._ingest, background)
         self._link = Link(
             access,

@@ -17,6 +17,8 @@ TIMEOUT_S = 5.0
 PROMPT_S = 0.25
 PROMPT_ROUND_TRIPS = 4
 """A peer that leaves a heartbeat unanswered for longer than both loses its turn."""
+PROMPT_PATIENCES = 0.2
+"""A large site's peers get longer, as a close keeps them busy."""
 IDLE_S = 2.0
 """Loops with nothing to do wake together at multiples of this, since each waking costs more than its work."""
 SLOW_LINK_S, SLOW_LINK_MEMORY_S = 0.25, 20.0
@@ -35,7 +37,9 @@ class Peers:
         background: Background,
         timeline: Callable[[], Timeline] = Timeline,
         traffic: Traffic | None = None,
+        patience_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        self._patience_s = patience_s
         self.traffic = traffic or Traffic()
         self._timeline = timeline
         self._doubles: dict[str, tuple[float, float]] = {}
@@ -167,7 +171,9 @@ class Peers:
         }
 
     def _prompt_s(self, peer: str) -> float:
-        return max(PROMPT_S, PROMPT_ROUND_TRIPS * self.round_trip_s(peer))
+        return max(
+            PROMPT_S, PROMPT_ROUND_TRIPS * self.round_trip_s(peer), PROMPT_PATIENCES * self._patience_s()
+        )
 
     def able_count(self) -> int:
         return sum(heartbeat.able for heartbeat in self.heard().values())

@@ -93,7 +93,9 @@ class Replica:
         self.state = state = DurableState(
             store, builder.committed, lambda w: clock.timeline.void_serials(w, config.cell)
         )
-        self.peers = peers = Peers(config, network, background, lambda: clock.timeline, services.traffic)
+        self.peers = peers = Peers(
+            config, network, background, lambda: clock.timeline, services.traffic, services.intake.patience_s
+        )
         self.pace = Pace(peers)
         booted_s = monotonic_s() if booted_s is None else booted_s
         self.voting = voting = VotingFloor(config, clock, booted_s, services.retention)

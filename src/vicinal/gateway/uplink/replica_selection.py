@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from vicinal.core.reports.hedging import HEDGE_S_MAX, HEDGE_S_MIN, datagram_hedge_s
+from vicinal.core.reports.hedging import HEDGE_S_MAX, HEDGE_S_MIN, SLACK, datagram_hedge_s
 from vicinal.core.timing import Timing
 
 HEDGE_S_QUICK_LINK_MAX = 0.4
@@ -100,8 +100,11 @@ class Router:
 
     def datagram_hedge_s(self) -> float:
         """Nodes wait for what they have told. Only a path that they know to be slow gets longer."""
-        own_s = 2 * min(self._lately_s) if len(self._lately_s) == self._lately_s.maxlen else 0.0
-        return min(self.hedge_s(), max(datagram_hedge_s(self.patience_s), self.told_hedge_s, own_s))
+        lately_s = min(self._lately_s) if len(self._lately_s) == self._lately_s.maxlen else 0.0
+        own_s = datagram_hedge_s(
+            self.patience_s, max(lately_s, self._link_s if self._link_s < math.inf else 0.0)
+        )
+        return min(self.hedge_s(), max(own_s, self.told_hedge_s))
 
     def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
         """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).
@@ -112,9 +115,8 @@ class Router:
         first_s = gap_s = ACK_TIMEOUT_S * (1 + (ACK_RANDOM_FACTOR - 1) * chance)
         if known and self._link_s < math.inf:
             link_s = min(RESEND_S_MIN + 1.5 * self._link_s, first_s)
-            first_s = max(link_s, self.patience_s / 10, 2 * self._usual_s(self.patience_s / 4)) * (
-                1 + chance / 8
-            )
+            emptied_s = min(2 * self._usual_s(self.patience_s / 4), self.datagram_hedge_s() / SLACK)
+            first_s = max(link_s, self.patience_s / 10, emptied_s) * (1 + chance / 8)
             gap_s = max(first_s / 2, link_s) / 2
         yield first_s
         while True:

@@ -17,9 +17,9 @@ from time import monotonic
 
 from vicinal.aio import Signal
 from vicinal.core.reports import coap
-from vicinal.core.reports.hedging import HEDGE_S_MAX, datagram_hedge_s
 from vicinal.node.ingest import udp
 from vicinal.node.ingest.frontend import REQUESTS_AT_ONCE, STALE_S
+from vicinal.node.ingest.hedges import Hedges
 from vicinal.node.ingest.oscore_server import Keyring, OscoreServer, Request
 from vicinal.node.ingest.server import SLICE_S, TURNS_BETWEEN
 from vicinal.node.ingest.submission import Arrival
@@ -33,14 +33,12 @@ NEWEST_FIRST_S = 3.0
 _Queue = deque[tuple[bytes, udp.Source, float]]
 """Datagrams, each with the time at which it was read, oldest first."""
 CROWDED_QUEUE_S, CROWDED_S = 2.5, 12.0
-WAITS_S = 40.0
-"""The waits for receipts are added up over spans of this length."""
-TOLD_S = 15.0
-"""A gateway goes by the receipt for its last report, so a hedge that was told stands for at least this."""
 
 
 class DatagramServer:
-    def __init__(self, keyring: Keyring, take_round: Callable[[list[Arrival]], None]) -> None:
+    def __init__(
+        self, keyring: Keyring, take_round: Callable[[list[Arrival]], None], window_s: float = 10
+    ) -> None:
         self._oscore, self._take_round = OscoreServer(keyring, self._send), take_round
         self._port: udp.UdpPort | None = None
         self._queue, self._newcomers = _Queue(), _Queue()
@@ -49,11 +47,7 @@ class DatagramServer:
         self._next_round: asyncio.Handle | None = None
         self._next_look: asyncio.Handle | None = None
         self._progress = Signal()
-        self._waits = self._earlier_waits = 0, 0.0
-        """How many were answered in this span and in the last, and their waits in all."""
-        self._waits_since_s = self._crowded_s = -math.inf
-        self._told_s: dict[float, float] = {}
-        """The longest hedge of each of the last two spans of `TOLD_S`."""
+        self._hedges, self._crowded_s = Hedges(window_s), -math.inf
         self.warnings: list[str] = []
         self.counters = Counter(link_datagrams=0, link_datagrams_taken=0, link_datagrams_shed=0)
 
@@ -62,21 +56,11 @@ class DatagramServer:
         return self._port is not None
 
     def tell_hedge_s(self, patience_s: float) -> float:
-        """For `Receipt.hedge_s`."""
-        hedge_s, span = self._needed_hedge_s(patience_s), monotonic() // TOLD_S
-        self._told_s = {each: self._told_s.get(each, 0.0) for each in (span - 1, span)}
-        self._told_s[span] = max(self._told_s[span], hedge_s)
-        return hedge_s
+        return self._hedges.tell_s(patience_s, monotonic())
 
     def hedge_s(self, patience_s: float) -> float:
         """After how long gateways whose datagrams got no answer try elsewhere. Zero if none sends any."""
-        return max([self._needed_hedge_s(patience_s), *self._told_s.values()])
-
-    def _needed_hedge_s(self, patience_s: float) -> float:
-        (count, total_s), (earlier_count, earlier_s) = self._waits, self._earlier_waits
-        if not count or monotonic() - self._waits_since_s > 3 * WAITS_S:
-            return 0.0
-        return datagram_hedge_s(patience_s, (total_s + earlier_s) / (count + earlier_count))
+        return self._hedges.longest_s(patience_s, monotonic())
 
     def crowded(self) -> bool:
         """Whether datagrams have lately queued for so long that gateways' hedges would add to the queue."""
@@ -196,7 +180,4 @@ class DatagramServer:
         if len(body) > request.room:
             body = coap.compressed(body)
         self._oscore.answer(request, coap.code_of(status), body, now_s := monotonic())
-        if now_s - self._waits_since_s > WAITS_S:
-            self._earlier_waits, self._waits, self._waits_since_s = self._waits, (0, 0.0), now_s
-        count, total_s = self._waits
-        self._waits = count + 1, total_s + min(now_s - request.session.heard_s, HEDGE_S_MAX)
+        self._hedges.note_receipt(now_s - request.session.heard_s, now_s)

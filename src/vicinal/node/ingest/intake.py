@@ -32,6 +32,7 @@ class CellIntake(Intake):
         self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
         self._datagrams = datagrams
         self._cell: Cell | None = None
+        self._patience: tuple[object, float] = None, 0.0
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
@@ -74,7 +75,9 @@ class CellIntake(Intake):
         return self._datagrams.hedge_s(self.patience_s())
 
     def patience_s(self) -> float:
-        return patience_s(self._site.newest, self._config.node)
+        if self._patience[0] is not (newest := self._site.newest):
+            self._patience = newest, patience_s(newest, self._config.node)
+        return self._patience[1]
 
     def crowded(self) -> bool:
         return self._server.crowded()
