@@ -4,7 +4,7 @@
 
 The nodes have their sockets, front ends, peers and disks, but no workers or read process, and blocks of
 1 kB. Stand-ins send real reports within half a second of each close, and count the receipts. DIR keeps the
-site for later runs. With `--https` it also runs under release 0.4.0.dev2, on a site that this has made.
+site for later runs. A site has the level of the release that made it, so give each release a DIR of its own.
 """
 
 import asyncio
