@@ -37,11 +37,11 @@ def write_sensor_list(
         for key, row in zip(keys, listed_rows(city, kinds), strict=True):
             values = [labelled.get(key, {}).get(name, "") for name in labels.names]
             for calibration in dated.get(key) or [uncalibrated]:
-                yield [_as_text(cell) for cell in (*row, *calibration, *values)]
+                yield [as_text(cell) for cell in (*row, *calibration, *values)]
 
     write_rows(path, columns, rows())
 
 
-def _as_text(cell: object) -> object:
+def as_text(cell: object) -> object:
     """A space keeps a spreadsheet from running the cell, and the list's reader strips it."""
     return f" {cell}" if isinstance(cell, str) and cell.startswith(_FORMULA_STARTS) else cell
