@@ -10,7 +10,7 @@ from vicinal.api.http.routing import Route
 from vicinal.api.node import ReadNode
 from vicinal.schema.errors import NotFound
 from vicinal.site import map_file
-from vicinal.web import data
+from vicinal.web import data, devices
 
 STATIC = Path(__file__).with_name("static")
 MEDIA = {
@@ -61,4 +61,5 @@ ROUTES = [
     Route("/", page, "The map", public=True, media=("text/html",)),
     Route("/map/files/{name}", file, "One of the map's files", public=True, media=tuple(MEDIA.values())[1:]),
     *data.ROUTES,
+    *devices.ROUTES,
 ]

@@ -3,6 +3,7 @@
 import { addressOf, readAddress, state, writeAddress } from "./address.js";
 import { City } from "./city.js";
 import { Detail } from "./detail.js";
+import { Devices } from "./devices.js";
 import { offerSearch } from "./find.js";
 import { Nodes, paced } from "./nodes.js";
 import { showOutages } from "./outages.js";
@@ -19,6 +20,7 @@ const nodes = new Nodes();
 const city = new City(nodes, draw);
 const view = new View(city, chooseOnMap, draw);
 const detail = new Detail(nodes, city, draw);
+const devices = new Devices(nodes, draw);
 const timeControl = new TimeControl(city);
 let frame = 0, suggesting = true, opened = false;
 let unrevealed = null; // a choice that the map is to go to, once its position is known
@@ -41,6 +43,7 @@ function draw() {
     showRecent(city);
     showGateways(city);
     showSuspects(city);
+    devices.draw();
     showDistricts(city, state.kind);
     writeAddress();
     tick();

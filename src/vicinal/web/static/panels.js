@@ -89,7 +89,7 @@ export function showDistricts(city, kind) {
 }
 
 /** A table of the rows that `listed` gives, and then its button. */
-function table(items) {
+export function table(items) {
   const { TR = [], BUTTON = [] } = Object.groupBy(items, (item) => item.tagName);
   return [element("table", TR), ...BUTTON];
 }

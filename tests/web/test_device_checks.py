@@ -1,0 +1,66 @@
+"""The map's lists of silent, weak and drifting devices, in a real browser."""
+
+import asyncio
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.api.rig import DARK, START_S, Rig, until
+from tests.quality.town import Town
+from tests.web.town import visit
+from vicinal.core.timing import Timing
+from vicinal.quality.devices import Devices
+from vicinal.web import devices
+
+FIRST = START_S // 600
+
+
+@pytest.fixture
+def rig(tmp_path, clock):
+    """One gateway has been silent for the last four hours of six, and another was for the first two."""
+    with Rig(tmp_path / "site", timing=Timing(600, 60)) as started:
+        started.publish(range(FIRST, FIRST + 12), silent=[3])
+        started.publish(range(FIRST + 12, FIRST + 36), silent=[DARK])
+        clock.set(FIRST + 35, 600)
+        yield started
+
+
+def test_a_node_checks_only_when_asked_and_the_map_shows_what_the_command_does(page, rig):
+    visit(page, rig, "#sensor=s10&kind=pm25")
+    expect(page.locator("#health button")).to_be_visible()
+    assert not any(node.site.path == rig.site.path for node in devices._checks)
+    page.locator("#health button").click()
+    for text in (
+        "2 silent for 3 hours",
+        "s10",
+        "2 more sent under 75%",
+        "s1967%",
+        "Of 12, drift cannot be told",
+    ):
+        expect(page.locator("#devices")).to_contain_text(text)
+    expect(page.locator("#health")).to_contain_text("Week's capture33%")
+    page.locator("#devices").get_by_role("link", name="s19").click()
+    expect(page.locator("#health")).to_contain_text("Week's capture67%")
+
+
+def test_drift_is_listed_by_its_size():
+    town = Town.make(0)
+    town.readings[50 * 24 :, [5, 6]] *= 1.3, 0.5
+    found = devices._lists(Devices(town.network, town.days()).table(), 0, "pm25", "s5")
+    assert [row["sensor_id"] for row in found["lists"]["drifting"]["rows"]] == ["s6", "s5"]
+    assert [row["drift_reason"] for row in found["chosen"]] == ["moved"]
+
+
+def test_many_readers_start_one_check_and_its_failure_is_told(rig, monkeypatch):
+    started = []
+
+    async def failing(site_path):
+        started.append(site_path)
+        await asyncio.sleep(0.2)
+        raise ChildProcessError
+
+    monkeypatch.setattr(devices, "_table_of", failing)
+    until(lambda: rig.get("/map/devices?kind=pm25") == {"running": False, "failed": True, "found": None})
+    assert len(started) == 1
+    monkeypatch.setattr(devices, "SENSORS_MAX", 35)
+    assert "run `vicinal devices`" in rig.get("/map/devices", expect=400)["detail"]
