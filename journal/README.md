@@ -134,6 +134,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Making it fast, and taking it to a million sensors](scale.md)
 - [A national network on fifteen machines](national.md)
 - [Drift, and correction by stations](drift-and-air.md)
+- [Spots, open data, and devices on the map](spots-and-open-data.md)
 - [Detail that was cut from the manual](manual), by page
 - [Where the time goes](where-the-time-goes.md)
 - [Taking 20,000 reports in a second](ingest.md)

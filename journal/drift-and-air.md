@@ -34,4 +34,4 @@ The step for kinds that go by difference, a sixth of the margin, is a guess with
 
 ## Not done
 
-The map does not show drift, since the nodes would have to compute it. The count beside each rule goes by hourly means, not by the alerts that really opened.
+The count beside each rule goes by hourly means, not by the alerts that really opened.

@@ -32,6 +32,7 @@ LAYERS = [
     "client",
     "report",
     "quality",
+    "opendata",
     "node",
     "admin",
     "replay",

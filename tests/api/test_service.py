@@ -49,7 +49,8 @@ def example(route, rig):
     path = re.sub(
         r"\{(\w+)\}", lambda m: {"id": name, "start": "latest", "cell": "p1-c1"}.get(m[1], "x"), route.path
     )
-    return path + (f"?from={START_S}&to={START_S + 30}" if path.endswith(("blocks", "hours")) else "")
+    is_ranged = path.endswith(("blocks", "hours", "days"))
+    return path + (f"?from={START_S}&to={START_S + 30}" if is_ranged else "")
 
 
 def test_reads_need_a_reader_token(town):

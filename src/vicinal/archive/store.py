@@ -44,6 +44,8 @@ class ObjectStore:
 
     def __init__(self, url: str, root: str) -> None:
         self.url = url
+        self.purpose = "the archive"
+        """What errors call it."""
         self._root = root
         self._failures: dict[type[Unavailable], tuple[float, str]] = {}
         """Writes rest apart, since a store that is full can still be read, and freed."""
@@ -56,10 +58,11 @@ class ObjectStore:
         """Whether it would be lost with the machine that has this folder."""
         return False
 
-    def put(self, name: str, data: bytes) -> None:
+    def put(self, name: str, data: bytes, headers: dict[str, str] | None = None) -> None:
+        """A bucket serves the object with these HTTP `headers`."""
         with (
             self._explained(name, Refused) as path,
-            self._files.open_output_stream(path, compression=None) as file,
+            self._files.open_output_stream(path, compression=None, metadata=headers) as file,
         ):
             file.write(data)
 
@@ -121,7 +124,7 @@ class ObjectStore:
         except FileNotFoundError:
             raise Missing(f"{self.url} has lost {name}") from None
         except OSError as error:
-            cause = f"cannot use the archive at {self.url}: {error}"
+            cause = f"cannot use {self.purpose} at {self.url}: {error}"
             self._failures[failure] = time.monotonic(), cause
             raise failure(cause) from None
 
@@ -144,7 +147,7 @@ class Folder(ObjectStore):
         with self._explained("") as root:
             return next(filter(Path.exists, (Path(root), *Path(root).parents))).stat().st_dev in own
 
-    def put(self, name: str, data: bytes) -> None:
+    def put(self, name: str, data: bytes, headers: dict[str, str] | None = None) -> None:
         """Whoever may read the store's folder may read the object, whatever the node's umask is."""
         with self._explained(name, Refused) as path:
             file, root = Path(path), Path(self._root)

@@ -16,7 +16,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import HUMIDITY, KindSpec
 from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import HOUR_S
-from vicinal.quality.calibration import UNIT, Air, Calibration
+from vicinal.quality.calibration import REASONS, UNIT, Calibration
 from vicinal.quality.days import Day, Network
 from vicinal.quality.neighbours import columns, mean
 from vicinal.recording.sensors import not_listed
@@ -51,15 +51,42 @@ class _Model(NamedTuple):
     calibration: Calibration
 
 
+class DayAir(NamedTuple):
+    """Arrays end in (hours, the network's sensors)."""
+
+    kinds: frozenset[int]
+    """The codes of those that are corrected."""
+    values: Floats
+    """The mean, and the two ends of its bound."""
+    reason: Ints
+
+
+class Correction:
+    def __init__(self, network: Network, is_station: Bools, models: Mapping[str, str]) -> None:
+        """`models` names each device's model, by its id. Those that it lacks are one model."""
+        self._models = list(_models_of(network, is_station, models))
+        if not self._models:
+            raise InputError(f"no reference station measures a kind in {UNIT} that other sensors measure too")
+        self.rows: Ints = np.concatenate([model.rows for model in self._models])
+        """The sensors that it corrects."""
+        self.kinds = frozenset(model.kind.code for model in self._models)
+
+    def day(self, day: Day) -> DayAir:
+        """Answers for the next day, and then learns from it."""
+        air = DayAir(self.kinds, np.full((3, *day.mean.shape), np.nan), np.zeros(day.mean.shape, np.uint8))
+        for model in self._models:
+            readings, humidity = day.mean[:, model.rows].astype(float), columns(day.mean, model.humidity)
+            own = model.calibration.day(readings, humidity, day.mean[:, model.stations])
+            air.values[:, :, model.rows], air.reason[:, model.rows] = own[:3], own.reason
+        return air
+
+
 class AirTable:
     def __init__(
         self, network: Network, is_station: Bools, models: Mapping[str, str], rules: Sequence[Rule]
     ) -> None:
-        """`models` names each device's model, by its id. Those that it lacks are one model."""
-        self._network, self._models = network, list(_models_of(network, is_station, models))
-        if not self._models:
-            raise InputError(f"no reference station measures a kind in {UNIT} that other sensors measure too")
-        corrected = {model.kind.name for model in self._models}
+        self._network, self._correction = network, Correction(network, is_station, models)
+        corrected = {network.kinds[code].name for code in self._correction.kinds}
         self._rules = [rule for rule in rules if rule.kind in corrected and not rule.below]
         self._is_station = is_station
         self._reasons, self._over = (
@@ -80,31 +107,23 @@ class AirTable:
 
     def day(self, day: Day) -> pa.Table:
         """The rows of the next day's hours, as far as any readings were due in them."""
-        tables, values, hours = [], np.full(day.mean.shape, np.nan), day.due.any(axis=1)
-        hours |= ~np.isnan(day.mean).all(axis=1)
-        for model in self._models:
-            readings, humidity = day.mean[:, model.rows], columns(day.mean, model.humidity)
-            air = model.calibration.day(readings.astype(float), humidity, day.mean[:, model.stations])
-            values[:, model.rows] = air.mean
-            tables.append(self._rows(day.start_s, np.flatnonzero(hours), model, readings, air))
+        air, rows = self._correction.day(day), self._correction.rows
         for rule in self._rules:
-            self._count_over(rule, day.mean, values)
-        table = pa.concat_tables(tables)
-        self._reasons.update(
-            {each["values"]: each["counts"] for each in pc.value_counts(table[-1]).to_pylist()}
-        )
-        return table
-
-    def _rows(self, start_s: int, hours: Ints, model: _Model, readings: Floats, air: Air) -> pa.Table:
-        rows, reason = np.tile(model.rows, len(hours)), air.reason[hours].ravel()
-        names = self._network.ids.take(rows), self._network.kind_names(rows)
-        numbers = (each[hours].ravel().astype(np.float32) for each in (readings, air.mean, air.lo, air.hi))
+            self._count_over(rule, day.mean, air.values[0])
+        hours = np.flatnonzero(day.due.any(axis=1) | ~np.isnan(day.mean).all(axis=1))
+        at, owner = np.ix_(hours, rows), np.tile(np.arange(len(rows)), len(hours))
+        reason = air.reason[at].ravel()
+        self._reasons.update(dict(zip(REASONS, np.bincount(reason).tolist(), strict=False)))
+        numbers = (each[at].ravel().astype(np.float32) for each in (day.mean, *air.values))
         return pa.table(
             [
-                (start_s + HOUR_S * hours).repeat(len(model.rows)),
-                *names,
+                (day.start_s + HOUR_S * hours).repeat(len(rows)),
+                *(
+                    each.take(owner)
+                    for each in (self._network.ids.take(rows), self._network.kind_names(rows))
+                ),
                 *(pa.array(each, from_pandas=True) for each in numbers),
-                pa.array(reason, pa.string(), mask=reason == ""),
+                pa.array(REASONS).take(reason),
             ],
             SCHEMA,
         )
@@ -126,7 +145,7 @@ class AirTable:
 
     def summary(self) -> Iterator[str]:
         yield f"{self._reasons[None]:,} of {self._reasons.total():,} sensors' hours have a corrected value."
-        if refused := [f"{count:,} {reason}" for reason, count in self._reasons.most_common() if reason]:
+        if refused := [f"{count:,} {reason}" for reason, count in (+self._reasons).most_common() if reason]:
             yield f"Of the others: {', '.join(refused)}."
         for rule in self._rules:
             hours, read, air, stations = self._over[rule.name].tolist()

@@ -48,14 +48,15 @@ RANGE = 1.5
 """Times the highest reading that the fit has seen. Beyond it, bounds do not hold."""
 STATION_OFF, JURY_MIN = 0.25, 3
 """The log ratio from the other stations at which one is doubted, and how many that takes."""
+REASONS = None, "no_reading", "no_reference", "failing", "learning", "beyond_range"
 
 
 class Air(NamedTuple):
     mean: Floats
     lo: Floats
     hi: Floats
-    reason: np.ndarray[tuple[int, int], np.dtype[np.str_]]
-    """Why there is no value, or empty."""
+    reason: Ints
+    """Why there is no value, as a place in `REASONS`."""
 
 
 class _Guess(NamedTuple):
@@ -122,9 +123,9 @@ class Calibration:
             "learning": np.isnan(low),
             "beyond_range": sound > RANGE * max(self._highest),
         }
-        reason = np.select(list(cases.values()), list(cases), "")
+        reason = np.select(list(cases.values()), list(map(REASONS.index, cases)), 0)
         self._learn(paired, at_stations, stations)
-        value, low, high = np.where(reason == "", [value, low, high], np.nan)
+        value, low, high = np.where(reason == 0, [value, low, high], np.nan)
         return Air(value, low, high, reason)
 
     def _count_near(self, stations: Bools) -> Ints:

@@ -1,6 +1,6 @@
 """A network's hourly readings, a day at a time, from a recording or from a site's nodes."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
@@ -19,7 +19,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.quantities.channels import limits_of
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.sensors.city import EARTH_RADIUS_M
-from vicinal.core.timing import DAY_S, HOUR_S
+from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN
 from vicinal.quality.neighbours import median
 from vicinal.recording.folder import Recording
 from vicinal.recording.rows import read_readings
@@ -121,30 +121,59 @@ def recorded_days(recording: Recording) -> Iterator[Day]:
         )
 
 
+def first_days(client: Client, site: Cells, start_s: int, end_s: int) -> Iterator[tuple[str, int, int]]:
+    """Each cell with results in the period: its id, a day's start before which it has none, and its end."""
+    for cell in site.cells:
+        since_s = max(start_s, cell.first_window * site.window_s)
+        until_s = min(end_s, (cell.end_window or FOREVER) * site.window_s)
+        query = {"from": since_s, "to": until_s}
+        if since_s < until_s and (spans := client.get(f"/v1/cells/{cell.id}/spans", **query)):
+            first_s = max(min(map(int, spans)) * SPAN * site.window_s, since_s)
+            yield cell.id, first_s // DAY_S * DAY_S, until_s
+
+
 def published_days(
     client: Client, site: Cells, network: Network, start_s: float, end_s: float
 ) -> Iterator[Day]:
-    """Every day that the two times touch, from the first with any results. Suspect hours have no mean."""
-
-    @lru_cache(maxsize=4 * len(site.cells) * len(site.kinds))
-    def rows_of(kind: str, ids: bytes) -> Ints:
-        code = next(each.code for each in site.kinds if each.name == kind)
-        return network.rows_of(code, pa.array(msgspec.msgpack.decode(ids), pa.string()))
-
-    starts_s, begun = range(int(start_s // DAY_S * DAY_S), int(end_s), DAY_S), False
-    hours = [
-        [(at_s, at_s + HOUR_S) for at_s in range(s, min(s + DAY_S, int(end_s)), HOUR_S)] for s in starts_s
-    ]
-    fetched = HourFetcher(client, site, ZoneInfo("UTC"), CONFIDENCE_DEFAULT).read(hours)
-    for day_s, tables in zip(starts_s, fetched, strict=True):
+    """Every day that the two times touch, from the first with any results."""
+    cells = first_days(client, site, max(int(start_s // DAY_S * DAY_S), 0), int(end_s))
+    starts_s = range(min((first_s for _, first_s, _ in cells), default=int(end_s)), int(end_s), DAY_S)
+    maker, begun = DayMaker(site, network), False
+    for day_s, tables in fetch_days(client, site, starts_s, int(end_s)):
         if begun := begun or bool(tables):
-            # The spare column takes the sensors that have left the list.
-            arrays = np.zeros((3, HOURS, len(network) + 1), np.float32)
-            arrays[0] = np.nan
-            for table in tables:
-                if table.scope == "sensor":
-                    _enter(arrays, day_s, table, rows_of(table.kind, table.ids))
-            yield Day(day_s, *arrays[..., :-1])
+            yield maker.day(day_s, tables)
+
+
+def fetch_days(
+    client: Client, site: Cells, starts_s: Sequence[int], end_s: int
+) -> Iterator[tuple[int, list[HourTable]]]:
+    """The tables of each of these days of UTC, with just its own hours that begin before `end_s`."""
+    hours = [range(day_s, min(day_s + DAY_S, end_s), HOUR_S) for day_s in starts_s]
+    stretches = [[(at_s, at_s + HOUR_S) for at_s in each] for each in hours]
+    fetched = HourFetcher(client, site, ZoneInfo("UTC"), CONFIDENCE_DEFAULT).read(stretches)
+    for own, tables in zip(hours, fetched, strict=True):
+        yield own.start, [table.within(own) for table in tables if any(map(own.__contains__, table.starts_s))]
+
+
+class DayMaker:
+    """Puts a site's tables in a network's order. Suspect hours have no mean."""
+
+    def __init__(self, site: Cells, network: Network) -> None:
+        self._network = network
+        self._rows_of = lru_cache(4 * len(site.cells) * len(site.kinds))(self._find_rows)
+
+    def day(self, start_s: int, tables: Iterable[HourTable]) -> Day:
+        # The spare column takes the sensors that have left the list.
+        arrays = np.zeros((3, HOURS, len(self._network) + 1), np.float32)
+        arrays[0] = np.nan
+        for table in tables:
+            if table.scope == "sensor" and table.kind in self._network.kinds.by_name:
+                _enter(arrays, start_s, table, self._rows_of(table.kind, table.ids))
+        return Day(start_s, *arrays[..., :-1])
+
+    def _find_rows(self, kind: str, ids: bytes) -> Ints:
+        names = pa.array(msgspec.msgpack.decode(ids), pa.string())
+        return self._network.rows_of(self._network.kinds.named(kind).code, names)
 
 
 def _enter(arrays: Floats, day_s: int, table: HourTable, rows: Ints) -> None:

@@ -16,6 +16,7 @@ from vicinal.quality.devices import Devices
 from vicinal.quality.drift import LOOKED_AT_DAYS
 from vicinal.recording.folder import TABLES, Recording, find_table
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
+from vicinal.schema.errors import NotPublished
 from vicinal.site import paths
 
 
@@ -45,26 +46,33 @@ class Published:
     """How many it gives, unless it is told."""
 
     def __init__(self, client: Client) -> None:
-        self._client, self._site, self._listed = client, confirmed_cells(client), client.sensors()
-        self.network = Network.of_site(self._site, self._listed)
-        self._newest = client.window(scope="sensor", stat="avg")
+        self._client = client
+        if not (newest := client.districts(stat="avg")):
+            raise NotPublished("no district has any results yet")
+        self.end_s: float = pc.min(newest["window_end"]).as_py().timestamp()
+        """Every cell has published up to here, under lists that `site` has."""
+        self.site, self.listed = confirmed_cells(client), client.sensors()
+        self.network = Network.of_site(self.site, self.listed)
 
     def days(self, count: int | None) -> Iterator[Day]:
-        end_s = pc.max(self._newest["window_end"]).as_py().timestamp()
-        start_s = end_s - ((count or self.DAYS) - 1) * DAY_S
-        return published_days(self._client, self._site, self.network, start_s, end_s)
+        start_s = self.end_s - ((count or self.DAYS) - 1) * DAY_S
+        return published_days(self._client, self.site, self.network, start_s, self.end_s)
 
-    def label(self, name: str) -> dict[str, str]:
-        if name not in self._site.labels:
+    def label_column(self, name: str) -> pa.Array:
+        if (heading := column_name(name)) not in self.site.labels:
             raise InputError(
                 f"the site has no label {name!r}; keep that column with `vicinal apply --labels`"
             )
-        values = pc.map_lookup(self._listed["labels"], pa.scalar(name), "first").fill_null("")
-        return dict(zip(self.network.ids.to_pylist(), values.to_pylist(), strict=True))
+        return self.listed["labels"].combine_chunks().field(heading)
+
+    def label(self, name: str) -> dict[str, str]:
+        """Each device's value. A device's sensors that have none take that of another."""
+        pairs = zip(self.network.ids.to_pylist(), self.label_column(name).to_pylist(), strict=True)
+        return {sensor: value for sensor, value in pairs if value}
 
     def devices(self) -> Devices:
         devices = Devices(self.network, self.days(LOOKED_AT_DAYS))
-        devices.look_up_windows(self._client, self._newest)
+        devices.look_up_windows(self._client, self._client.window(scope="sensor", stat="avg"))
         return devices
 
 

@@ -1,7 +1,7 @@
 """The hours of many sensors, districts or places, in a form that is small and quick to read."""
 
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -43,6 +43,15 @@ class HourTable:
 
     Both are shares of a whole hour's. Tables from before 0.4.0.dev3 have none.
     """
+
+    def within(self, starts_s: Container[int]) -> "HourTable":
+        """With only the hours that begin at those times."""
+        kept = [at for at, start_s in enumerate(self.starts_s) if start_s in starts_s]
+        if len(kept) == len(self.starts_s):
+            return self
+        arrays: dict[str, Any] = {name: getattr(self, name)[kept] for name in _ARRAYS}
+        arrays["heard"] = None if self.heard is None else self.heard[:, kept]
+        return replace(self, starts_s=[self.starts_s[at] for at in kept], **arrays)
 
 
 class _Stored(msgspec.Struct, array_like=True):

@@ -7,6 +7,7 @@ EXTREME_HOURS_MAX = 500_000
 """Ids times the hours of one period, in a request for the lowest or the highest hour."""
 BLOCKS_MAX = 30
 SUMMARIES_MAX = 360
+DIGEST_DAYS_MAX = 100
 REST = "Vicinal-Rest"
 """The header with the `from` and `to` of the next page of history, for a reader that prefers no `Link`."""
 MINIMAL = "return=minimal"

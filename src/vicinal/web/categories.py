@@ -77,9 +77,9 @@ def bands_of(kind: KindSpec, rules: Iterable[Rule]) -> list[Band]:
     return [each._replace(mildest=each is mildest) for each in bands]
 
 
-def floor_of(kind: KindSpec) -> float | None:
+def floor_of(unit: str) -> float | None:
     """No air holds less than nothing, though a sensor may read so."""
-    return 0.0 if kind.unit == "µg/m³" else None
+    return 0.0 if unit == "µg/m³" else None
 
 
 def _plain(kind: KindSpec, thresholds: list[float]) -> dict[float, str]:

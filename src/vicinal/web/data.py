@@ -114,7 +114,7 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
                     "unit": kind.unit,
                     "derived": bool(kind.derived),
                     "digits": _digits(kind),
-                    "floor": floor_of(kind),
+                    "floor": floor_of(kind.unit),
                     "bands": bands_of(kind, rules),
                 }
                 for kind in kinds

@@ -1,0 +1,76 @@
+"""The open data's hours as the nodes have them, with the air that reference stations make of them."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+
+from vicinal.client.client import Client
+from vicinal.core.timing import DAY_S, HOUR_S
+from vicinal.opendata.rows import RowMaker
+from vicinal.opendata.settings import PublishSettings
+from vicinal.quality.air import Correction, read_references
+from vicinal.quality.days import DayMaker, fetch_days, first_days
+from vicinal.quality.source import Published
+from vicinal.schema.limits import DIGEST_DAYS_MAX
+
+EDITION = 1
+"""Raise it when the rows' columns or values change, so that every day is written again."""
+
+
+class HoursAsRead:
+    """An `Hours`, up to the last hour that every cell has finished."""
+
+    def __init__(self, client: Client, source: Published, settings: PublishSettings, folder: Path) -> None:
+        self._client, self._site, self._network = client, source.site, source.network
+        self._end_s = int(source.end_s) // HOUR_S * HOUR_S
+        self._correction, stations = None, []
+        if settings.references:
+            is_station = read_references(folder / settings.references, self._network)
+            models = source.label(settings.model) if settings.model else {}
+            self._correction = Correction(self._network, is_station, models)
+            stations = sorted(self._network.ids.filter(is_station).unique().to_pylist())
+        self.stamps = {
+            day_s: hashlib.sha256(msgspec.json.encode([EDITION, stations, settings.model, own])).hexdigest()[
+                :16
+            ]
+            for day_s, own in sorted(self._digests().items())
+        }
+
+    def _digests(self) -> dict[int, dict[str, str]]:
+        """By day and cell."""
+        found, step_s = defaultdict[int, dict[str, str]](dict), DIGEST_DAYS_MAX * DAY_S
+        for cell, first_s, end_s in first_days(self._client, self._site, 0, self._end_s):
+            for from_s in range(first_s, end_s, step_s):
+                query = {"from": from_s, "to": min(from_s + step_s, end_s)}
+                for day_s, digest in self._client.get(f"/v1/cells/{cell}/days", **query).items():
+                    found[int(day_s)][cell] = digest
+        return found
+
+    def outdated(self, published: Mapping[int, str]) -> list[int]:
+        """A day's corrected values rest on the days before it, so they follow a change in any of those.
+
+        The oldest day is an exception, since retention cuts into it every hour.
+        """
+        changed = [day_s for day_s, stamp in self.stamps.items() if published.get(day_s) != stamp]
+        if not (self._correction and changed):
+            return changed
+        oldest_s = min(self.stamps)
+        causes = [day_s for day_s in changed if day_s != oldest_s or day_s not in published]
+        causes += [day_s for day_s in published if day_s > oldest_s and day_s not in self.stamps]
+        return [day_s for day_s in self.stamps if day_s in changed or (causes and day_s > min(causes))]
+
+    def read(self, days: Sequence[int]) -> Iterator[pa.Table]:
+        """It may be called once."""
+        wanted, fetched = set(days), days
+        if self._correction and days:
+            first_s = max(min(self.stamps), days[0] - (Published.DAYS - 1) * DAY_S)
+            fetched = range(first_s, days[-1] + 1, DAY_S)
+        rows, arrays = RowMaker(self._client, self._site, self._network), DayMaker(self._site, self._network)
+        for day_s, tables in fetch_days(self._client, self._site, fetched, self._end_s):
+            air = self._correction.day(arrays.day(day_s, tables)) if self._correction else None
+            if day_s in wanted:
+                yield rows.rows(day_s, tables, air)
