@@ -7,7 +7,8 @@ import pytest
 
 from tests.archive.past import vicinal
 from tests.quality.town import CHEAP, REFERENCES, SENSORS, STATIONS, Town
-from vicinal.quality.air import AirTable
+from vicinal.quality.air import AirTable, Correction
+from vicinal.quality.calibration import LEVEL_DAYS
 
 LEARNED = slice(31 * 24, None)
 AWAY = slice(STATIONS, None)
@@ -140,3 +141,17 @@ def test_a_mistake_is_named_and_writes_nothing(recording, tmp_path, stations, ou
     done = vicinal("air", folder, "--references", tmp_path / "stations.csv", "--out", folder / out)
     assert done.returncode == 2 and message in done.stderr
     assert {path: path.read_bytes() for path in folder.iterdir()} == before
+
+
+def test_skimming_the_earlier_days_changes_no_answer():
+    town = Town.make(4, days=50)
+    town.readings[20 * 24 :, [1, 7]] *= 1.6, 4
+    (*days, last), is_station = town.days(), town.network.is_evidence
+    whole, skimming = (Correction(town.network, is_station, {}) for _ in range(2))
+    for number, day in enumerate(days):
+        whole.day(day)
+        (skimming.skim if number < len(days) - LEVEL_DAYS else skimming.day)(day)
+    expected, found = whole.day(last), skimming.day(last)
+    assert np.isfinite(expected.values).any()
+    np.testing.assert_array_equal(found.values, expected.values)
+    np.testing.assert_array_equal(found.reason, expected.reason)

@@ -13,6 +13,7 @@ from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.opendata.rows import RowMaker
 from vicinal.opendata.settings import PublishSettings
 from vicinal.quality.air import Correction, read_references
+from vicinal.quality.calibration import LEVEL_DAYS
 from vicinal.quality.days import DayMaker, fetch_days, first_days
 from vicinal.quality.source import Published
 from vicinal.schema.limits import DIGEST_DAYS_MAX
@@ -71,6 +72,9 @@ class HoursAsRead:
             fetched = range(first_s, days[-1] + 1, DAY_S)
         rows, arrays = RowMaker(self._client, self._site, self._network), DayMaker(self._site, self._network)
         for day_s, tables in fetch_days(self._client, self._site, fetched, self._end_s):
+            if self._correction and day_s < days[0] - LEVEL_DAYS * DAY_S:
+                self._correction.skim(arrays.day(day_s, tables))
+                continue
             air = self._correction.day(arrays.day(day_s, tables)) if self._correction else None
             if day_s in wanted:
                 yield rows.rows(day_s, tables, air)

@@ -27,6 +27,9 @@ from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.site import paths
 from vicinal.site.settings import read_settings
 
+CSV_ROWS = 100_000
+"""At a time, so that a country's day is in memory only once."""
+
 
 class Outcome(NamedTuple):
     days: int
@@ -97,12 +100,19 @@ class Publisher:
 
 def _write_day(shelf: Shelf, day_s: int, rows: pa.Table) -> tuple[int, ...]:
     with ThreadPoolExecutor(1) as pool:
-        text, parquet = pool.submit(lambda: csv_head(SCHEMA) + csv_rows(rows)), io.BytesIO()
+        text, parquet = pool.submit(_csv, rows), io.BytesIO()
         pq.write_table(rows, parquet, compression="zstd")
         files = {".parquet": parquet.getvalue(), ".csv": text.result()}
     for suffix in DAY_SUFFIXES:
         shelf.put(day_file(day_s, suffix), files[suffix])
     return tuple(len(files[suffix]) for suffix in DAY_SUFFIXES)
+
+
+def _csv(rows: pa.Table) -> bytes:
+    file = io.BytesIO()
+    file.write(csv_head(SCHEMA))
+    file.writelines(csv_rows(rows.slice(first, CSV_ROWS)) for first in range(0, len(rows), CSV_ROWS))
+    return file.getvalue()
 
 
 def _last_hour(shelf: Shelf) -> pa.Table:

@@ -50,6 +50,13 @@ class _Model(NamedTuple):
     stations: Ints
     calibration: Calibration
 
+    def inputs(self, day: Day) -> tuple[Floats, Floats, Floats]:
+        return (
+            day.mean[:, self.rows].astype(float),
+            columns(day.mean, self.humidity),
+            day.mean[:, self.stations],
+        )
+
 
 class DayAir(NamedTuple):
     """Arrays end in (hours, the network's sensors)."""
@@ -75,10 +82,14 @@ class Correction:
         """Answers for the next day, and then learns from it."""
         air = DayAir(self.kinds, np.full((3, *day.mean.shape), np.nan), np.zeros(day.mean.shape, np.uint8))
         for model in self._models:
-            readings, humidity = day.mean[:, model.rows].astype(float), columns(day.mean, model.humidity)
-            own = model.calibration.day(readings, humidity, day.mean[:, model.stations])
+            own = model.calibration.day(*model.inputs(day))
             air.values[:, :, model.rows], air.reason[:, model.rows] = own[:3], own.reason
         return air
+
+    def skim(self, day: Day) -> None:
+        """As `Calibration.skim`."""
+        for model in self._models:
+            model.calibration.skim(*model.inputs(day))
 
 
 class AirTable:

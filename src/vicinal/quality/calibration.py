@@ -17,7 +17,16 @@ from scipy.spatial.distance import cdist
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.days import HOURS
-from vicinal.quality.neighbours import DAY_HOURS_MIN, SAME_SPOT_M, Neighbours, columns, mean, median, nearest
+from vicinal.quality.neighbours import (
+    ALL,
+    DAY_HOURS_MIN,
+    SAME_SPOT_M,
+    Neighbours,
+    columns,
+    mean,
+    median,
+    nearest,
+)
 
 UNIT = "µg/m³"
 FLOOR = 5.0
@@ -83,19 +92,51 @@ class _Trailing:
         return np.asarray(total / np.where(count >= DAY_HOURS_MIN, count, np.nan))
 
 
+class _Screened(NamedTuple):
+    sound: Floats
+    """The readings, without the hours that are `failing`."""
+    failing: Bools
+    level: Floats
+    """Each sensor's usual log ratio to its neighbours, on the days before."""
+
+
+class _Screen:
+    """Finds the hours in which each sensor `of` is too far from its neighbours, or from its own level."""
+
+    def __init__(self, kind: KindSpec, sensors_m: Floats, of: Ints | slice) -> None:
+        self._margin, self._of, self._neighbours = (
+            kind.margin or math.inf,
+            of,
+            Neighbours(kind, sensors_m, of),
+        )
+        self._levels = deque([np.full(len(sensors_m[of]), np.nan)], maxlen=LEVEL_DAYS)
+        self._lately = _Trailing()
+
+    def day(self, readings: Floats) -> _Screened:
+        level, readings = np.nan_to_num(median(np.array(self._levels), 0, 2)), readings.clip(0)
+        around, readings = self._neighbours.around(readings), readings[:, self._of]
+        odd = np.abs(readings - around) > self._margin
+        apart = self._neighbours.apart(np.where(odd, np.nan, readings), around)
+        self._levels.append(median(apart, 0, DAY_HOURS_MIN))
+        failing = odd | (np.abs(level) > FAILING) | (np.abs(self._lately.of(apart) - level) > FAILING)
+        return _Screened(np.where(failing, np.nan, readings), failing, level)
+
+
 class Calibration:
     """Of one kind, and one model of device."""
 
     def __init__(self, kind: KindSpec, sensors_m: Floats, stations_m: Floats) -> None:
-        self._margin, self._neighbours = kind.margin or math.inf, Neighbours(kind, sensors_m)
-        self._paired = _pairs(sensors_m, stations_m)
+        paired = _pairs(sensors_m, stations_m)
+        self._teachers = np.union1d(paired[paired >= 0], [0])
+        """The sensors that stations teach through. The first of all is there so that there is one."""
+        self._paired = np.where(paired >= 0, self._teachers.searchsorted(paired), -1)
+        self._screen, self._teachers_screen = (_Screen(kind, sensors_m, of) for of in (ALL, self._teachers))
         self._near = nearest(stations_m, sensors_m, STATIONS)
         self._near_others = nearest(stations_m, stations_m, STATIONS, SAME_SPOT_M)
         self._others = (cdist(stations_m, stations_m) > SAME_SPOT_M).astype(float)
         self._sums = np.zeros((len(stations_m), len(RIDGE) + 1, len(RIDGE) + 1))
         """Each station's weighted sums of squares, of the terms and its own values."""
-        self._levels = deque([np.full(len(sensors_m), np.nan)], maxlen=LEVEL_DAYS)
-        self._lately, self._stations_off = _Trailing(), _Trailing()
+        self._stations_off = _Trailing()
         self._errors = deque[Floats](maxlen=BOUND_DAYS)
         self._taught_hours = deque([np.zeros(len(stations_m), int)], maxlen=BOUND_DAYS)
         self._highest = deque([0.0], maxlen=BOUND_DAYS)
@@ -104,12 +145,8 @@ class Calibration:
 
     def day(self, readings: Floats, humidity: Floats, stations: Floats) -> Air:
         """Answers for the next day, and then learns from it."""
-        level = np.nan_to_num(median(np.array(self._levels), 0, 2))
-        sound, failing = self._screen(readings.clip(0), level)
-        damp = np.nan_to_num(humidity / 50 - 1)
-        terms = np.stack([1 + 0 * sound, sound, sound * damp, damp, (sound - KNEE).clip(0)], axis=-1)
-        paired = columns(terms, self._paired)
-        stations = self._trusted(stations.clip(0), mean(columns(sound * np.exp(-level), self._paired), 2))
+        sound, failing, level = self._screen.day(readings)
+        terms, (paired, stations) = _terms(sound, humidity), self._lesson(readings, humidity, stations)
         at_stations, gains = mean(paired, 2), _solve(self._sums.sum(axis=0))
         errors = _ratio(stations, (at_stations @ gains).clip(0))
         guess = _guess((terms @ gains).clip(0), columns(errors, self._near), columns(stations, self._near))
@@ -128,17 +165,20 @@ class Calibration:
         value, low, high = np.where(reason == 0, [value, low, high], np.nan)
         return Air(value, low, high, reason)
 
+    def skim(self, readings: Floats, humidity: Floats, stations: Floats) -> None:
+        """Only learns from the next day. After `LEVEL_DAYS` more, answers are as if it had been answered."""
+        paired, stations = self._lesson(readings, humidity, stations)
+        self._learn(paired, mean(paired, 2), stations)
+
+    def _lesson(self, readings: Floats, humidity: Floats, stations: Floats) -> tuple[Floats, Floats]:
+        """The terms of each station's sensors, and the stations' hours that can be trusted."""
+        sound, _, level = self._teachers_screen.day(readings)
+        beside = mean(columns(sound * np.exp(-level), self._paired), 2)
+        paired = columns(_terms(sound, humidity[:, self._teachers]), self._paired)
+        return paired, self._trusted(stations.clip(0), beside)
+
     def _count_near(self, stations: Bools) -> Ints:
         return np.asarray(np.append(stations, False)[self._near].sum(axis=1))
-
-    def _screen(self, readings: Floats, level: Floats) -> tuple[Floats, Bools]:
-        """Leaves out the hours in which a sensor is too far from its neighbours, or from its own level."""
-        around = self._neighbours.around(readings)
-        odd = np.abs(readings - around) > self._margin
-        apart = self._neighbours.apart(np.where(odd, np.nan, readings), around)
-        self._levels.append(median(apart, 0, DAY_HOURS_MIN))
-        failing = odd | (np.abs(level) > FAILING) | (np.abs(self._lately.of(apart) - level) > FAILING)
-        return np.where(failing, np.nan, readings), failing
 
     def _trusted(self, stations: Floats, beside: Floats) -> Floats:
         """Leaves out the hours in which a station has left the others, and those `beside` it have not."""
@@ -200,6 +240,12 @@ class Calibration:
         truth = stations[:, :, None]
         errors = np.array([_ratio(truth, guess.fitted), _ratio(truth, guess.corrected) / guess.doubt])
         return np.asarray(errors[:, ~np.isnan(errors[0])])
+
+
+def _terms(sound: Floats, humidity: Floats) -> Floats:
+    """(hours, sensors, terms), in the order of `RIDGE`."""
+    damp = np.nan_to_num(humidity / 50 - 1)
+    return np.stack([1 + 0 * sound, sound, sound * damp, damp, (sound - KNEE).clip(0)], axis=-1)
 
 
 def _pairs(sensors_m: Floats, stations_m: Floats) -> Ints:

@@ -12,6 +12,7 @@ NEIGHBOURS, NEIGHBOURS_MIN = 12, 2
 DAY_HOURS_MIN = 6
 CLEAN, NOISE = 4 / 90, 0.5 / 90
 """Shares of a kind's margin. Ratios mean little in air under the first, and the second steadies them."""
+ALL = slice(None)
 _ROWS_AT_ONCE = 20_000
 
 
@@ -44,9 +45,10 @@ def columns(values: Floats, places: Ints) -> Floats:
 class Neighbours:
     """Of sensors of one kind. Those on one spot may share a fault, so they are not each other's."""
 
-    def __init__(self, kind: KindSpec, xyz_m: Floats) -> None:
+    def __init__(self, kind: KindSpec, xyz_m: Floats, of: Ints | slice = ALL) -> None:
+        """It compares only the sensors `of`, though with any."""
         self._kind = kind
-        self._nearest = nearest(xyz_m, xyz_m, NEIGHBOURS, SAME_SPOT_M)
+        self._nearest = nearest(xyz_m, xyz_m[of], NEIGHBOURS, SAME_SPOT_M)
         self.counts = np.count_nonzero(self._nearest >= 0, axis=1)
         self.by_ratio = kind.transform == "root"
 

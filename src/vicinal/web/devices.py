@@ -25,7 +25,8 @@ from vicinal.results.capture import CAPTURE_MIN
 CHILD = "vicinal.quality.for_map"
 SENSORS_MAX = 200_000
 ROWS_MAX = 200
-SILENT_S = 3 * HOUR_S
+SILENT_S = 4 * HOUR_S
+"""From the start of the last hour heard, so that at least three have been silent."""
 FRESH_S, RETRY_S, REST = 600, 30, 20
 """The least time until the next check, after one that succeeded or failed; and that in times its length."""
 LIMIT_S = HOUR_S

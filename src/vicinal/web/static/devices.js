@@ -25,7 +25,7 @@ function level({ ratio, ratio_change, difference, difference_change, kind }) {
 }
 
 const LISTS = {
-  silent: { title: "silent for 3 hours", heading: "Last heard", fact: heard },
+  silent: { title: "silent for 3 hours", heading: "Last hour heard", fact: heard },
   weak: { title: "more sent under 75% this week", heading: "Capture", fact: (row) => percent(row.capture) },
   drifting: { title: "drifting", heading: "Against neighbours", fact: level },
 };
@@ -85,7 +85,7 @@ export class Devices {
       return [
         element("h3", `${count(all)} ${title}`),
         ...(all ? table([element("tr", element("th", "Sensor"), element("th", heading)), ...listed(`${name} devices`, rows, SHOWN, line)]) : []),
-        all > rows.length && element("p.quiet", `The map lists ${rows.length}. vicinal devices lists them all.`),
+        all > rows.length && element("p.quiet", `The map lists ${rows.length}. The command "vicinal devices" lists them all.`),
       ];
     };
     return [
