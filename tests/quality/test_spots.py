@@ -78,3 +78,11 @@ def test_it_keeps_within_the_rules_that_are_left_and_says_what_it_lacks():
     }.items():
         with pytest.raises(InputError, match=told):
             proposed(**given)
+
+
+def test_a_sites_first_apply_takes_the_rules_together_with_their_places(tmp_path):
+    hubs, places = ["127.0.0.1:1", "127.0.0.1:3"], tmp_path / "places.csv"
+    site = create_site(tmp_path / "site", country(100).city, timing=Timing(60, 60), hubs=hubs).path
+    (site / "alerts.toml").write_text(printed := vicinal("spots", site, "--out", places), encoding="utf-8")
+    assert vicinal("spots", site, "--out", places) == printed
+    assert "Places added" in vicinal("apply", site, "--places", places, "--dry-run")

@@ -46,6 +46,8 @@ class Site(Chain):
         """`site.toml`. Each node may have its own; `shared` has the settings that must agree."""
         self.opened_with = len(configurations)
         """How many configurations it began with. A retraction in a later one awaits the node's restart."""
+        self.is_relisting_places = False
+        """Whether the places are about to be replaced, so that the files' rules may name others."""
         self.lists = CellLists(self, loaded)
         super().__init__(configurations, self._settings_in_files, founding, data_dir)
 
@@ -196,7 +198,8 @@ class Site(Chain):
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
         wanted = wanted_settings(self.path, self.settings, made_with)
         check_districts(wanted.rules, {name for _, cell in self._cells.values() for name in cell.districts})
-        check_places(wanted.rules, self.newest.places)
+        if not self.is_relisting_places:
+            check_places(wanted.rules, self.newest.places)
         check_timing(wanted.rules, self.timing)
         check_level(wanted, self.level)
         check_derived(wanted.rules, wanted.kinds, lambda: self.newest.city)

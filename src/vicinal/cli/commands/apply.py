@@ -116,6 +116,7 @@ def command(
     from vicinal.site.site import Site
 
     opened = Site.open(site)
+    opened.is_relisting_places = places is not None
     columns = id_column, gateway, district, kind, lat, lon
     if labels is not None and not sensors:
         raise InputError("--labels names columns of the sensor list, so give that too, with --sensors")

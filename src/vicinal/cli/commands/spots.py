@@ -22,6 +22,7 @@ def command(
     check_output(out, ".csv", folder)
     if (folder / paths.SETTINGS).exists():
         site = Site.open(folder)
+        site.is_relisting_places = True
         city, kinds, listed = site.newest.city, site.shared.kinds, site.newest.places
         window_s = site.settings.timing.window_s
     else:
