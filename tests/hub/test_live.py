@@ -16,6 +16,7 @@ from tests.node.tier import until
 from tests.site.cities import country, vicinal
 from vicinal.core.timing import Timing
 from vicinal.hub import log
+from vicinal.hub.packets import Version3
 from vicinal.site import paths
 
 pytestmark = pytest.mark.live
@@ -55,6 +56,32 @@ def test_every_confirmed_reading_counts_once_while_hubs_fail_in_turn(tmp_path, b
         assert all(each.confirmed_s for each in devices.sent)
         until(lambda: not misfits(devices.sent, net.exact(range(first - 1, last + 2)), TIMING), 30)
         until(lambda: "The site is healthy" in vicinal("status", net.site.path, code=None), 30)
+
+
+@needs_mosquitto
+@pytest.mark.parametrize("messages", [20, 80])
+def test_a_short_queue_that_overflows_while_all_hubs_are_away_is_named(tmp_path, messages):
+    broker = Mosquitto(tmp_path, more=["max_queued_messages 50"])
+    with broker, Network(tmp_path / "site", country(8), broker.port, TIMING) as net:
+        net.tier.start()
+        net.start()
+        net.await_twins()
+        time.sleep(1.5)  # The log notes how far the ticks have come.
+        for name in net.urls:
+            net.kill(name)
+        with socket.create_connection(("127.0.0.1", broker.port)) as link:
+            link.sendall(Version3().connect("device", None, None))
+            link.recv(4)
+            for number in range(1, messages + 1):
+                body = json.dumps({"id": "dev1", "pm25": number, "time": time.time() - number}).encode()
+                link.sendall(Version3().publish(number, "air/dev1", body))
+                link.recv(4)
+        net.start()
+        net.await_twins()
+        if messages > 50:
+            until(lambda: "dropped messages that no hub heard" in vicinal("status", net.site.path, code=None))
+        else:
+            assert not any(net.metrics(name)["broker_gaps_total"] for name in net.urls)
 
 
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM}

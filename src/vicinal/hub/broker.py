@@ -5,7 +5,7 @@ import hashlib
 import socket
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import cast
 
@@ -30,6 +30,7 @@ RETRY_S_MIN, RETRY_S_MAX = 0.2, 2.0
 UNCONFIRMED_TICKS_MAX = 8
 FIRST_WAIT_S = 30.0
 """A hub with no past and no session subscribes once it can date what comes, or else after this long."""
+SCOUT_S = 2.0
 FEW_IN_FLIGHT = 100
 HANGUPS_MAX = 2
 """Some brokers hang up on a client that uses a topic which it may not. Then it does without that."""
@@ -158,17 +159,11 @@ class Session:
 
     async def _connect(self, version: packets.Version5) -> _Connection | None:
         """None if the broker may lack this version."""
-        broker, factory = self._broker, partial(_Connection, version, self._wake)
-        async with asyncio.timeout(packets.KEEP_ALIVE_S):
-            loop = asyncio.get_running_loop()
-            _, connection = await loop.create_connection(factory, broker.host, broker.port, ssl=self._tls)
-            try:
-                connection.write(version.connect(self._client, broker.username, broker.password))
-                answer = await _first_packet(connection)
-            except BaseException:
-                connection.transport.abort()
-                raise
+        self._tick = Tick.before_first(self._core.own.name)
+        scout = await self._scout(version) if self._stream.ticks.latest else b""
+        connection, answer = await self._dial(version, self._client)
         if isinstance(answer, mqtt5.ConnAckPacket) and not answer.reason_code.value:
+            self._stream.scout = scout if answer.session_present else b""
             self._core.streams.connected(self.name, answer.session_present, self._now())
             self._is_first &= not answer.session_present
             return connection
@@ -179,12 +174,38 @@ class Session:
         self._fail(f"refuses this hub: {answer.reason_code.name.lower().replace('_', ' ')}")
         return None
 
+    async def _dial(self, version: packets.Version5, client: str) -> tuple[_Connection, mqtt5.Packet | None]:
+        broker, factory = self._broker, partial(_Connection, version, self._wake)
+        async with asyncio.timeout(packets.KEEP_ALIVE_S):
+            loop = asyncio.get_running_loop()
+            _, connection = await loop.create_connection(factory, broker.host, broker.port, ssl=self._tls)
+            try:
+                connection.write(version.connect(client, broker.username, broker.password))
+                return connection, await _next_packet(connection)
+            except BaseException:
+                connection.transport.abort()
+                raise
+
+    async def _scout(self, version: packets.Version5) -> bytes:
+        """Sends a `Stream.scout` as another client, since resuming the session would make room for it.
+
+        That client is persistent too: a broker may name both by their user, and a clean one would end it.
+        """
+        mark = f"{self._tick.publisher} scout".encode()
+        with suppress(OSError), ExitStack() as end:
+            async with asyncio.timeout(SCOUT_S):
+                connection, answer = await self._dial(version, self._client.replace("vicinal", "vicmark"))
+                end.callback(connection.transport.close)
+                if isinstance(answer, mqtt5.ConnAckPacket) and not answer.reason_code.value:
+                    connection.write(version.publish(1, self._stream.topic, mark))
+                    answer = await _next_packet(connection)
+                    connection.write(packets.DISCONNECT)
+                    if isinstance(answer, mqtt5.PubAckPacket) and not answer.reason_code.value:
+                        return mark
+        return b""
+
     async def _hold(self, connection: _Connection) -> None:
-        self._connection, self._asked, self._tick = (
-            connection,
-            set[int](),
-            Tick.before_first(self._core.own.name),
-        )
+        self._connection, self._asked = connection, set[int]()
         self._unanswered, self._unconfirmed, self._most_owed = list[int](), 0, 0
         self._fail("has yet to grant the subscription")
         self._wake()
@@ -343,14 +364,15 @@ class Session:
                     await connection.lost.wait()
 
 
-async def _first_packet(connection: _Connection) -> mqtt5.Packet | None:
+async def _next_packet(connection: _Connection) -> mqtt5.Packet | None:
     """None if the broker hangs up, or answers in another version."""
     while True:
         await connection.answered.wait()
         connection.answered.clear()
         try:
-            if found := connection.read(1):
-                return found[0]
+            while connection.has_unread:
+                if found := connection.read(1):
+                    return found[0]
         except ValueError:
             return None
         if connection.lost.is_set():

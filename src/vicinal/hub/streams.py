@@ -23,7 +23,7 @@ from vicinal.hub.log import Entry
 from vicinal.hub.order import Order
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
-from vicinal.hub.ticks import SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
+from vicinal.hub.ticks import OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
 from vicinal.hub.twins import Twin
 
 STRETCH_READINGS_MAX = 4_000_000
@@ -86,6 +86,8 @@ class Stream:
     """The same for its connection, and for any message."""
     waiting: tuple[float, int] = (math.inf, 0)
     """Since when readings wait in the present stretch, and how many do."""
+    scout: bytes = b""
+    """A mark that the broker took just before this connection, until it comes. A full queue drops it."""
     unticked: dict[int, int] = field(default_factory=dict)
     """The held readings that came with no tick shortly before them, and their messages' guessed times."""
 
@@ -153,10 +155,14 @@ class Streams:
             while stream.unticked:
                 number, guess_ms = stream.unticked.popitem()
                 self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
+            if stream.scout.startswith(f"{tick.publisher} ".encode()):
+                stream.scout, before.loss, before.is_adrift = b"", OVERFLOW, True
             stream.ticks.hear(tick, tick_at(now.wall_s) if now.is_proved else math.inf)
             if stream.ticks.current is not before:
                 stream.waiting = math.inf, 0
             self.judge(stream, now)
+        elif topic == stream.topic and payload == stream.scout:
+            stream.scout = b""
         elif not is_mark(topic):
             stream.bridges.take_state(topic, payload, retained, self._stream_s(stream, now))
 
