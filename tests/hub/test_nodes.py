@@ -4,7 +4,9 @@ import asyncio
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -165,3 +167,37 @@ def test_a_hub_with_no_list_waits_for_one_and_knows_its_twin_until_that_is_revok
     vicinal("credentials", "revoke", tier.site.path, "--hub", "h2")
     until(lambda: hub.post() and hub.post())
     assert hub.run(caller_with(files["h2"].client_context())) is None
+
+
+def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outlast_a_nodes_restart(
+    world, tmp_path
+):
+    tier, hub, _ = world
+    batches = []
+
+    def note(nodes):
+        async def ask(node, request, answer, real=nodes._ask):
+            batches.append(msgspec.msgpack.decode(request.batch, type=Batch))
+            return await real(node, request, answer)
+
+        nodes._ask = ask
+
+    note(hub.nodes)
+    until(hub.post)
+    hub.deliver(closed())
+    assert not any(each.schedule or each.acknowledged for each in batches)
+    hub.run(hub.nodes.close())
+    hub.nodes = Nodes(HubFile.load(tmp_path / "h1", "h1"), tmp_path / "h1" / "data")
+    note(hub.nodes)
+    assert hub.post() and batches[-1].schedule == 1
+
+    async def witness(proposals_ms):
+        with suppress(Unavailable):
+            return await hub.nodes.witness("n1", proposals_ms)
+
+    now_ms = round(1000 * time.time())
+    assert hub.run(witness({2**64 - 1: now_ms, 3: now_ms - 10**6}))
+    tier.kill("n1")
+    tier.start("n1")
+    later = dict.fromkeys([2**64 - 1, 3, 5], now_ms + 9)
+    assert until(lambda: hub.run(witness(later))) == later | {2**64 - 1: now_ms}

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import ssl
+from contextlib import suppress
 from functools import cached_property
 from http import HTTPStatus
 from pathlib import Path
@@ -56,6 +57,9 @@ class Nodes:
         """Whether the site has gone on without the change that the lists are of."""
         self._acknowledged: dict[tuple[str, ...], tuple[str, int, float]] = {}
         """By a cell's replicas: see `Delivery.acknowledged`."""
+        self._reported_path = data_dir / "reported"
+        self._has_reported = self._reported_path.exists()
+        """Until it has, it names no schedule, or a new site's nodes would seem to have lost their disks."""
         self._take_up()
 
     @property
@@ -94,7 +98,7 @@ class Nodes:
             batch,
             gateway=hub_sender(self._file.name),
             format=FORMAT,
-            schedule=batch.plan,
+            schedule=batch.plan if self._has_reported or batch.plan > 1 else 0,
             revoked=self._trust.digest,
             acknowledged=max((each[1:] for each in self._acknowledged.values()), default=None),
             newest=index.number,
@@ -146,6 +150,11 @@ class Nodes:
         self._replicas = {group: replicas for replicas, groups in index.routes for group in groups}
 
     def _note_stored(self, body: bytes, at_s: float) -> None:
+        if not self._has_reported:
+            self._has_reported = True
+            with suppress(OSError):
+                self._reported_path.parent.mkdir(exist_ok=True)
+                self._reported_path.touch()
         report = decode_report(body)
         replicas = self._replicas.get(report.gateway, ())
         if replicas not in self._acknowledged or report.window > self._acknowledged[replicas][1]:

@@ -25,6 +25,9 @@ class PostKeys:
         self._recent |= firsts
         return firsts
 
-    def forget_old(self, now_s: float) -> None:
-        if now_s > self._turned_s + MEMORY_S or len(self._recent) >= KEYS_MAX:
-            self._older, self._recent, self._turned_s = self._recent, {}, now_s
+    def forget_old(self, now_s: float) -> bool:
+        """Returns whether a generation has ended."""
+        if now_s <= self._turned_s + MEMORY_S and len(self._recent) < KEYS_MAX:
+            return False
+        self._older, self._recent, self._turned_s = self._recent, {}, now_s
+        return True

@@ -1,5 +1,7 @@
 """The site's sensor lists as a hub goes by them, and what it asks a node for."""
 
+from typing import Annotated
+
 import msgspec
 
 from vicinal.core.quantities.kinds import Kinds
@@ -73,7 +75,7 @@ class AskChunk(msgspec.Struct, frozen=True, array_like=True, tag="chunk"):
 class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
     """The answer has the first time that any hub has proposed to this node, for each of these posts."""
 
-    proposals_ms: dict[int, int]
+    proposals_ms: dict[int, Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]]
     """By the tag of each one's `Idempotency-Key`."""
 
 

@@ -10,11 +10,11 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import VicinalError
-from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.sensors.groups import hub_of, hub_sender, is_group
 from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, AskWitness, Delivery, HubRequest
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Reply
+from vicinal.node.ingest.witnessed_keys import WitnessedKeys
 from vicinal.schema.upstream import GatewayStatus, HubStatus
 from vicinal.site.hub_index import file_in, index_of
 
@@ -37,9 +37,8 @@ class HubIngest(Ingest):
         return {}
 
     @cached_property
-    def _post_keys(self) -> PostKeys:
-        """Those that hubs have asked this node to witness while their twins were out of touch."""
-        return PostKeys()
+    def _post_keys(self) -> WitnessedKeys:
+        return WitnessedKeys(self._member.node.data_dir)
 
     def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float = 0.0) -> None:
         if (hub := hub_of(gateway)) is None:
@@ -50,9 +49,8 @@ class HubIngest(Ingest):
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             reply(HTTPStatus.BAD_REQUEST, f"not a hub's request: {error}".encode())
             return
-        self._post_keys.forget_old(monotonic_s())
         if isinstance(request, AskWitness):
-            reply(HTTPStatus.OK, _encode(self._post_keys.first_of(request.proposals_ms)))
+            self._background.attempt(self._witness(request, reply))
         elif isinstance(request, Delivery):
             self._hear(hub, request)
             super().take(gateway, bytes(request.batch), reply, waited_s)
@@ -92,6 +90,14 @@ class HubIngest(Ingest):
         cells = self._site.due(self._site.timing.window_at(self._access.now_s())).cells
         own = (cell.gateways for cell in cells if self._forwarder.node in cell.replicas)
         return [name for names in own for name in names if is_group(name)]
+
+    async def _witness(self, request: AskWitness, reply: Reply) -> None:
+        try:
+            firsts = await asyncio.to_thread(self._post_keys.first_of, request.proposals_ms)
+        except OSError as error:
+            reply(HTTPStatus.SERVICE_UNAVAILABLE, f"a key cannot be kept: {error}".encode())
+        else:
+            reply(HTTPStatus.OK, _encode(firsts))
 
     async def _answer(self, request: AskIndex | AskChunk, reply: Reply) -> None:
         try:
