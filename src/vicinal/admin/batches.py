@@ -68,7 +68,7 @@ class Answers(NamedTuple):
 class Batch:
     rows: Sequence[RowChange] | Callable[[Site], Sequence[RowChange]] = ()
     """They count in order. A function is called once the site has caught up."""
-    mutes: Sequence[MuteChange] = ()
+    mutes: Sequence[MuteChange] | Callable[[Site], Sequence[MuteChange]] = ()
     """Of what is already listed. A batch of mutes alone needs only a majority of the registrars."""
     attended: bool = False
     """Whether the operator is at hand. If not, it adds no gateway, and leaves restored nodes waiting."""
@@ -118,8 +118,8 @@ class _Judge:
         self.mutes: list[Answer] = []
 
     def muted(self, site: Site, muted: mutes.Mutes, now_s: float) -> mutes.Mutes:
-        self.mutes = []
-        for asked in self._batch.mutes:
+        self.mutes, given = [], self._batch.mutes
+        for asked in given(site) if callable(given) else given:
             old = next((each for each in muted if (each.target, each.id) == (asked.target, asked.id)), None)
             try:
                 if (old and (old.reason, old.end_s)) == (asked.end_s and (asked.reason, asked.end_s)):

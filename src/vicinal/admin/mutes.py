@@ -47,11 +47,15 @@ def added(mute: Mute, site: Site, mutes: Mutes) -> Mutes:
         each.districts_of(mute.id) if mute.target == "sensor" else each.roster(mute.id) for each in lists
     ):
         raise InputError(f"the sensor list has no {mute.target} {mute.id!r}")
-    if not 0 < mute.end_s - mute.start_s <= DAYS_MAX * 86_400:
-        raise InputError(f"a mute must end in the future, and within {DAYS_MAX} days")
-    if not (mute.reason.strip() and mute.reason.isprintable() and len(mute.reason) <= REASON_CHARACTERS_MAX):
-        raise InputError(f"a reason is one line of up to {REASON_CHARACTERS_MAX} characters")
+    check_mute(mute.reason, mute.end_s - mute.start_s)
     return (*(each for each in mutes if (each.target, each.id) != (mute.target, mute.id)), mute)
+
+
+def check_mute(reason: str, duration_s: float) -> None:
+    if not 0 < duration_s <= DAYS_MAX * 86_400:
+        raise InputError(f"a mute must end in the future, and within {DAYS_MAX} days")
+    if not (reason.strip() and reason.isprintable() and len(reason) <= REASON_CHARACTERS_MAX):
+        raise InputError(f"a reason is one line of up to {REASON_CHARACTERS_MAX} characters")
 
 
 def removed(target: str, name: str, _: Site, mutes: Mutes, _now_s: float) -> Mutes:

@@ -40,6 +40,10 @@ _WORDS = "gateway", "district", "position", "position", "role or period", "calib
 _FIELDS = dict(zip(("gain", "offset", "humidity_gain", "swapped_s"), (*TERMS, "swapped_at"), strict=True))
 
 
+def retires(row: RowChange) -> bool:
+    return _ACTIONS.get(row.action.lower()) == RETIRE
+
+
 class Listed(msgspec.Struct, frozen=True):
     """All that a list says of one sensor."""
 

@@ -14,6 +14,7 @@ SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder t
 GatewayOption = Annotated[str | None, typer.Option(metavar="ID", help="A gateway's id.")]
 HubOption = Annotated[str | None, typer.Option(metavar="NAME", help="A hub's name, such as h1.")]
 ReaderOption = Annotated[str | None, typer.Option(metavar="NAME", help="A reader's name, such as default.")]
+DeskOption = Annotated[str | None, typer.Option(metavar="NAME", help="A desk's name, such as main.")]
 NodeOption = Annotated[str | None, typer.Option(metavar="NAME", help="A central node's name, such as n1.")]
 
 

@@ -19,8 +19,12 @@ class MapSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A server of street tiles. Every reader's browser calls it, so by default there is none."""
     attribution: str = ""
     """The credit that the server asks for, as plain text."""
+    desk_url: str | None = None
+    """Where staff reach the desk. The map then links to its forms."""
 
     def __post_init__(self) -> None:
+        if self.desk_url is not None and not re.fullmatch(r"https?://[^\s/?#]+/?", self.desk_url):
+            raise InputError("desk_url must be like https://desk.example")
         if self.tiles is not None:
             fields = set(re.findall(r"\{(.*?)\}", self.tiles.replace("{-y}", "{y}")))
             if not _ORIGIN.match(self.tiles) or fields - {"s", "r"} != {"x", "y", "z"}:

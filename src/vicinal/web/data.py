@@ -48,6 +48,7 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
     else:
         plan = await _shown_configuration(node)
     site, now_s = node.site, node.access.now_s()
+    own, _ = map_file.load_leniently(site.path)
     return json_response(
         {
             "now_s": now_s,
@@ -58,7 +59,8 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
             "truth": map_truth.has_truth(site),
             "cells": [cell.id for cell in plan.cells],
             "outages": site.level >= 2,
-            "streets": map_file.load_leniently(site.path)[0],
+            "streets": {"tiles": own.tiles, "attribution": own.attribution},
+            "desk_url": own.desk_url,
         }
     )
 

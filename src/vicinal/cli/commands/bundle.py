@@ -5,7 +5,15 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, HubOption, NodeOption, ReaderOption, SiteArgument, one_holder
+from vicinal.cli.holder import (
+    DeskOption,
+    GatewayOption,
+    HubOption,
+    NodeOption,
+    ReaderOption,
+    SiteArgument,
+    one_holder,
+)
 from vicinal.core.errors import InputError
 
 
@@ -16,6 +24,7 @@ def command(
     gateway: GatewayOption = None,
     hub: HubOption = None,
     reader: ReaderOption = None,
+    desk: DeskOption = None,
     all_gateways: Annotated[
         bool, typer.Option("--all-gateways", help="One folder for each gateway.")
     ] = False,
@@ -24,11 +33,21 @@ def command(
     ] = False,
     all_hubs: Annotated[bool, typer.Option("--all-hubs", help="The same for the hubs.")] = False,
 ) -> None:
-    """Gather only the files that one node, gateway, hub or reader needs."""
+    """Gather only the files that one node, gateway, hub, reader or desk needs."""
     from vicinal.site.provisioning.bundle import bundle, bundle_gateways, bundle_hubs, bundle_nodes
     from vicinal.site.site import Site
 
-    if not (everyone := sum((all_gateways, all_nodes, all_hubs))):
+    everyone = sum((all_gateways, all_nodes, all_hubs))
+    if desk is not None:
+        from vicinal.cli.granting import fetched, send
+        from vicinal.desk.enrolment import bundle_desk
+
+        if everyone or {node, gateway, hub, reader} != {None}:
+            raise InputError("--desk goes with no other holder")
+        bundle_desk(fetched(site)[0], desk, out)
+        print(f"Wrote {out}. It holds secrets: copy it to the desk's machine alone.")
+        send(site)
+    elif not everyone:
         role, name = one_holder(gateway, reader, node, hub)
         bundle(Site.open(site), role, name, out)
         print(f"Wrote {out}. It holds a secret: copy it to the {role} alone, and use it there as SITE.")

@@ -1,14 +1,20 @@
 """`vicinal credentials`"""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, HubOption, NodeOption, ReaderOption, SiteArgument, one_holder
-
-if TYPE_CHECKING:
-    from vicinal.site.site import Site
+from vicinal.cli.granting import fetched, send
+from vicinal.cli.holder import (
+    DeskOption,
+    GatewayOption,
+    HubOption,
+    NodeOption,
+    ReaderOption,
+    SiteArgument,
+    one_holder,
+)
+from vicinal.core.errors import InputError
 
 command = typer.Typer(no_args_is_help=True, help="List, add, rotate and revoke credentials.")
 
@@ -22,7 +28,7 @@ def list_(site: SiteArgument) -> None:
     from vicinal.site.settings import read_settings
 
     read_settings(site)
-    now_s = _fetched(site)[1] if (site / paths.AUTHORITY_KEY).exists() else None
+    now_s = fetched(site)[1] if (site / paths.AUTHORITY_KEY).exists() else None
     grants = read_grants(site, now_s)
     for role, name, until_s in sorted({(grant.role, grant.name, grant.until_s or 0) for grant in grants}):
         state = f"old, until {time_text(until_s)}" if until_s else "current"
@@ -34,8 +40,8 @@ def add(site: SiteArgument, reader: Annotated[str, typer.Option(metavar="NAME", 
     """Give a new reader a token of its own."""
     from vicinal.site.auth.credentials import add_reader
 
-    print(f"The token is in {add_reader(_fetched(site)[0], reader)}.")
-    _send(site)
+    print(f"The token is in {add_reader(fetched(site)[0], reader)}.")
+    send(site)
 
 
 @command.command()
@@ -53,14 +59,14 @@ def rotate(
     from vicinal.site.auth import credentials
 
     role, name = one_holder(gateway, reader, node, hub)
-    opened, now_s = _fetched(site)
+    opened, now_s = fetched(site)
     written = credentials.rotate(opened, role, name, overlap_hours * 3600, now_s)
     ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
     print(f"Wrote {' and '.join(map(str, written))}. Any old credential {ends}.")
     if overlap_hours and now_s is None:
         print("The nodes gave no time, so that goes by this machine's clock. See `vicinal credentials list`.")
     print(f"Give the {role} its new bundle.")
-    _send(site, (role, name), must_reach_all=not overlap_hours)
+    send(site, (role, name), must_reach_all=not overlap_hours)
 
 
 @command.command()
@@ -70,53 +76,23 @@ def revoke(
     hub: HubOption = None,
     reader: ReaderOption = None,
     node: NodeOption = None,
+    desk: DeskOption = None,
     old: Annotated[bool, typer.Option("--old", help="Only end the overlap of a rotation.")] = False,
 ) -> None:
     """End a holder's credentials now. Exits 1 unless every node has the change."""
     from vicinal.site.auth import credentials
 
+    if desk is not None:
+        from vicinal.desk.enrolment import reader_name, revoke_keys
+
+        if old or {gateway, reader, node, hub} != {None}:
+            raise InputError("--desk goes with no other option")
+        revoke_keys(site, desk)
+        print(f"The clerk now refuses desk {desk!r}. After a break-in, replace the store's keys too.")
+        reader = reader_name(desk)
     role, name = one_holder(gateway, reader, node, hub)
-    credentials.revoke(_fetched(site)[0], role, name, only_old=old)
+    credentials.revoke(fetched(site)[0], role, name, only_old=old)
     print(f"Revoked {'the old' if old else 'all'} credentials of {role} {name!r}.")
     if node:
         print("Renew the bundles of the other nodes and of readers, which still trust its certificate.")
-    _send(site, (role, name), must_reach_all=True)
-
-
-def _fetched(site: Path) -> "tuple[Site, float | None]":
-    """The site, with any credentials that the nodes have and this folder lacks, and the nodes' time."""
-    from vicinal.admin.credentials import fetch
-    from vicinal.site.site import Site
-
-    return Site.open(site), fetch(site)
-
-
-def _send(site: Path, holder: tuple[str, str] | None = None, must_reach_all: bool = False) -> None:
-    """Neither a revoked node nor the `holder` of a changed certificate need be reached."""
-    from vicinal.admin.credentials import send
-    from vicinal.site import paths
-    from vicinal.site.auth.grants import Role, read_signed
-
-    def held() -> set[str]:
-        return {grant.proof for grant in read_signed(site).merged.held if (grant.role, grant.name) == holder}
-
-    meant, (told, absent) = held(), send(site)
-    absent = [name for name in absent if (Role.NODE, name) != holder]
-    if not told:
-        print(f"No node answered. Once one runs, run `vicinal apply`, or copy {site / paths.GRANTS} to it.")
-    else:
-        print(
-            f"In force on {', '.join(told)}."
-            + f" It will reach {', '.join(absent)} from those." * bool(absent)
-        )
-    if absent and must_reach_all:
-        print(
-            f"Until then {', '.join(absent)} may admit the old credential. Run `vicinal apply` once "
-            "they answer, and check with `vicinal status`."
-        )
-        raise typer.Exit(1)
-    if must_reach_all and held() - meant:
-        print(
-            "A node has a further credential of this holder, from another copy of the folder. Run this again."
-        )
-        raise typer.Exit(1)
+    send(site, (role, name), must_reach_all=True)

@@ -44,7 +44,7 @@ class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
         if not self.url:
             raise InputError("the archive's url must be a folder, or s3://BUCKET/PREFIX")
         for url in filter(None, (self.url, self.mirror_url)):
-            _check_url(url)
+            check_url(url)
         if self.mirror_url and self._stores_overlap():
             raise InputError("mirror_url must be another store than url: another bucket, server or folder")
         if not 0 <= self.quiet_s < math.inf:
@@ -86,7 +86,7 @@ class ArchiveSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
         return first.is_relative_to(second) or second.is_relative_to(first)
 
 
-def _check_url(url: str) -> None:
+def check_url(url: str) -> None:
     if url.startswith(S3):
         if "@" in url or "?" in url:
             raise InputError("an archive's URL is just s3://BUCKET/PREFIX; keys go in archive.keys")

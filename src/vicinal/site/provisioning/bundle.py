@@ -35,7 +35,7 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
         elif role is Role.NODE:
             _nodes(site, {name}, draft)
         else:
-            _reader(site, name, draft)
+            write_reader(site, name, draft)
 
 
 def bundle_nodes(site: Site, out: Path) -> None:
@@ -102,12 +102,12 @@ def _node_secrets(site: Site, name: str) -> list[Path]:
 def _nodes(site: Site, names: set[str], draft: Path) -> None:
     _ = site.founding  # Raises now what would stop a node at its first start.
     secrets = [path for name in sorted(names) for path in _node_secrets(site, name)]
-    _copy(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
-    _copy(site, draft, [site.path / paths.GRANTS, *secrets], SECRET)
+    copy_files(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
+    copy_files(site, draft, [site.path / paths.GRANTS, *secrets], SECRET)
     optional = site.path / paths.ALERTS, site.path / paths.ARCHIVE_KEYS  # A webhook may have a password.
-    _copy(site, draft, list(filter(Path.exists, optional)), SECRET)
-    if map_file.load(site.path).tiles:
-        _copy(site, draft, [site.path / paths.MAP], PUBLIC)
+    copy_files(site, draft, list(filter(Path.exists, optional)), SECRET)
+    if map_file.load(site.path) != map_file.MapSettings():
+        copy_files(site, draft, [site.path / paths.MAP], PUBLIC)
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 
@@ -126,7 +126,7 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
 def _hubs(site: Site, names: set[str], draft: Path) -> None:
     revoked = read_signed(site.path).merged.revoked_serials()
     for name in names:
-        _copy(site, draft, [paths.hub_key(site.path, name)], SECRET)
+        copy_files(site, draft, [paths.hub_key(site.path, name)], SECRET)
         file = msgspec.structs.replace(HubFile.load(site.path, name), revoked=revoked)
         write_new(paths.hub_file(draft, name), file.encode(), SECRET)
     _inputs(site, paths.HUBS, draft, _input_files(site))
@@ -139,7 +139,7 @@ def _hub_lists(site: Site, folder: Path) -> None:
 
 
 def _inputs(site: Site, name: str, draft: Path, inputs: InputFiles) -> None:
-    _copy(site, draft, inputs.of(name), SECRET)
+    copy_files(site, draft, inputs.of(name), SECRET)
     if (settings := inputs.settings_of(name)) is not None:
         write_new(draft / paths.INPUTS, settings, SECRET)
 
@@ -150,14 +150,15 @@ def _input_files(site: Site) -> InputFiles:
     return InputFiles(site.path)
 
 
-def _reader(site: Site, name: str, draft: Path) -> None:
-    _copy(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
-    _copy(site, draft, [paths.reader_file(site.path, name)], SECRET)
+def write_reader(site: Site, name: str, draft: Path) -> None:
+    _check_tokens(site, Role.READER, {name})
+    copy_files(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
+    copy_files(site, draft, [paths.reader_file(site.path, name)], SECRET)
     if serials := "".join(f"{serial}\n" for serial in sorted(revoked_certificates(site.path))):
         write_new(draft / paths.REVOKED, serials.encode(), PUBLIC)
 
 
-def _copy(site: Site, draft: Path, sources: Sequence[Path], mode: int) -> None:
+def copy_files(site: Site, draft: Path, sources: Sequence[Path], mode: int) -> None:
     for source in sources:
         target = draft / source.relative_to(site.path)
         target.parent.mkdir(parents=True, exist_ok=True)

@@ -2,6 +2,7 @@
 
 import { addressOf, isThen, spotId, spotOf, state } from "./address.js";
 import { Chart } from "./chart.js";
+import { deskLinks } from "./desk.js";
 import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
 import { isUnanswered, paced } from "./nodes.js";
@@ -199,6 +200,7 @@ export class Detail {
       suspect && element("p.problem", `Suspect since ${moment(seconds(suspect.since))}. ${CAUSES[suspect.cause] ?? ""}`),
       suspect?.estimate != null && element("p", `Alerts count it as ${amount(suspect.estimate, row.kind)}.`),
       row.suspect && !suspect && element("p.quiet", "This includes suspect readings, which alerts leave out."),
+      home && deskLinks(this.#city, { mute: "Mute", device: "Move or retire", amend: "Amend its past", "": "Its log" }, { sensor_id: row.id }),
     ];
   }
 

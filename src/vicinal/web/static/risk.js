@@ -1,6 +1,7 @@
 // The answer to "is anywhere over, and how sure are we?": the headline, the ranked districts and the recent past.
 
 import { state } from "./address.js";
+import { deskLinks } from "./desk.js";
 import { pastOutage } from "./outages.js";
 import { PHONE, amount, bound, byId, clock, duration, element, facts, figure, fill, kindName, link, listed, moment } from "./text.js";
 import { exactDuration, percent, plural, seconds, tag } from "./text.js";
@@ -195,9 +196,10 @@ export function surroundings(city, at, place) {
 
 function judgement(city, line, where = []) {
   const { rule, stage, terms, known, alert } = line, head = element("span", element("b", rule), where, " ", ...tags(line), oldTag(line));
+  const toAcknowledge = alert && state.time === null && deskLinks(city, { acknowledge: "Acknowledge" }, { alert_id: alert.id });
   if (!known) {
     const when = element("span.quiet", since(alert.opened));
-    return element("div.judged", element(`div.line.${look(line)}`, head, when), element("p.quiet", alert.summary));
+    return element("div.judged", element(`div.line.${look(line)}`, head, when), element("p.quiet", alert.summary), toAcknowledge);
   }
   const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
   const about = {
@@ -221,6 +223,7 @@ function judgement(city, line, where = []) {
     advice(alert),
     facts(about),
     element("p.quiet", known.was ? late : (notes[stage] ?? alert?.summary)),
+    toAcknowledge,
   );
 }
 

@@ -1,0 +1,55 @@
+"""Admits and revokes desks. To the nodes, a desk is a reader like any other."""
+
+from pathlib import Path
+
+from vicinal.core.errors import InputError
+from vicinal.logbook.book import Logbook
+from vicinal.logbook.keys import DeskKey, signers_file, signers_in
+from vicinal.logbook.settings import read_desk_settings
+from vicinal.site import paths
+from vicinal.site.auth import credentials
+from vicinal.site.auth.grants import Role, read_signed
+from vicinal.site.files import SECRET, make_folder, new_folder, write_atomic, write_new
+from vicinal.site.provisioning.bundle import copy_files, holders, write_reader
+from vicinal.site.site import Site
+
+
+def reader_name(desk: str) -> str:
+    return f"desk-{desk}"
+
+
+def bundle_desk(site: Site, name: str, out: Path) -> None:
+    """Each bundle has a new key, which exists nowhere else. It also readmits a revoked desk."""
+    credentials.require_authority(site)
+    read_desk_settings(site.path)
+    key, reader = DeskKey(), reader_name(name)
+    with new_folder(out) as draft:
+        if reader not in holders(site, Role.READER):
+            _admit_reader(site, reader)
+        write_reader(site, reader, draft)
+        shared = site.path / paths.DESK, site.path / paths.DESK_KEYS
+        copy_files(site, draft, list(filter(Path.exists, shared)), SECRET)
+        write_new(draft / paths.DESK_SIGNING_KEY, key.stored(), SECRET)
+        make_folder((file := signers_file(site.path, name)).parent)
+        write_atomic(file, "".join(f"{each}\n" for each in [*signers_in(file), key.signer]).encode())
+
+
+def _admit_reader(site: Site, reader: str) -> None:
+    ended = read_signed(site.path).merged.ended
+    if any((grant.role, grant.name) == (Role.READER, reader) for grant in ended):
+        credentials.rotate(site, Role.READER, reader, 0)
+    else:
+        credentials.add_reader(site, reader)
+
+
+def revoke_keys(site_path: Path, name: str) -> None:
+    """The clerk stops trusting them first. The store then tells the desk, and older copies of this folder."""
+    trusted = signers_file(site_path, name)
+    revoked = trusted.with_suffix(".revoked")
+    if not (signers := sorted(set(signers_in(trusted, revoked)))):
+        raise InputError(f"{site_path} has no desk {name!r}; use the folder that made its bundle")
+    write_atomic(revoked, "".join(f"{each}\n" for each in signers).encode())
+    trusted.unlink(missing_ok=True)
+    book = Logbook.open(site_path, read_desk_settings(site_path))
+    for signer in signers:
+        book.revoke(signer)

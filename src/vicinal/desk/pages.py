@@ -1,0 +1,175 @@
+"""The desk's pages and forms. They need no script."""
+
+import asyncio
+import math
+import uuid
+from functools import partial
+from importlib import resources
+from typing import Any, NamedTuple
+from urllib.parse import quote
+
+import jinja2
+import msgspec
+from aiohttp import web
+
+from vicinal.core.errors import InputError, VicinalError
+from vicinal.desk.desk import AnyRequest, Desk
+from vicinal.desk.requests import Acknowledge, Amend, EditSensors, Mute
+from vicinal.desk.sign_on import User
+from vicinal.schema.errors import refusal_of
+from vicinal.schema.text import time_s
+
+LINES = 50
+_TEMPLATES = jinja2.Environment(
+    loader=jinja2.PackageLoader("vicinal.desk"), autoescape=True, undefined=jinja2.StrictUndefined
+)
+
+
+class Field(NamedTuple):
+    name: str
+    label: str
+    type: str = "text"
+    choices: tuple[str, ...] = ()
+    required: bool = False
+
+
+class Form(NamedTuple):
+    title: str
+    help: str
+    sort: type[AnyRequest]
+    fields: tuple[Field, ...]
+
+
+_SENSOR, _REASON = Field("sensor_id", "Sensor", required=True), Field("reason", "Reason", required=True)
+FORMS = {
+    "device": Form(
+        "Add, move or retire a device",
+        "What you leave empty stays as it is.",
+        EditSensors,
+        (
+            _SENSOR,
+            Field("action", "Action", choices=("change", "add", "retire")),
+            Field("kind", "Kind"),
+            Field("lat", "Latitude"),
+            Field("lon", "Longitude"),
+            Field("district_id", "District"),
+            Field("gateway_id", "Gateway"),
+            _REASON,
+        ),
+    ),
+    "mute": Form(
+        "Mute a sensor",
+        "It is kept out of alerts and estimates. Its readings are still published.",
+        Mute,
+        (
+            _SENSOR,
+            Field("action", "Action", choices=("add", "remove")),
+            Field("hours", "Hours", "number"),
+            _REASON,
+        ),
+    ),
+    "acknowledge": Form(
+        "Acknowledge an alert",
+        "This puts your name to it, and suppresses nothing.",
+        Acknowledge,
+        (Field("alert_id", "Alert", required=True), Field("reason", "Note")),
+    ),
+    "amend": Form(
+        "Void or rescale past hours",
+        "This changes the validated data. Results as read stay as they are.",
+        Amend,
+        (
+            _SENSOR,
+            Field("action", "Action", choices=("void", "rescale")),
+            Field("kind", "Kind"),
+            Field("from", "From (UTC)", "datetime-local", required=True),
+            Field("to", "To (UTC)", "datetime-local", required=True),
+            Field("gain", "Gain", "number"),
+            Field("offset", "Offset", "number"),
+            _REASON,
+        ),
+    ),
+    "undo": Form(
+        "Undo an amendment",
+        "Both stay in the log.",
+        Amend,
+        (Field("key", "Its key", required=True), Field("action", "Action", choices=("undo",)), _REASON),
+    ),
+}
+
+
+def _page(template: str, status: int = 200, user: User | None = None, **values: Any) -> web.Response:
+    text = _TEMPLATES.get_template(template).render(user=user, forms=FORMS, **values)
+    return web.Response(text=text, status=status, content_type="text/html")
+
+
+def refusal(detail: str, status: int) -> web.Response:
+    return _page("refusal.html", status, detail=detail)
+
+
+async def _home(desk: Desk, user: User, request: web.Request) -> web.Response:
+    sensor = request.query.get("sensor_id", "")
+    before_s = time_s(request.query["to"], "to") if "to" in request.query else math.inf
+    lines = await asyncio.to_thread(desk.log, LINES, before_s, sensor)
+    older = request.rel_url.update_query(to=repr(lines[-1].time.timestamp())) if len(lines) >= LINES else None
+    return _page("log.html", user=user, lines=lines, older=older, sensor=sensor)
+
+
+async def _alerts(desk: Desk, user: User, _: web.Request) -> web.Response:
+    return _page("alerts.html", user=user, alerts=await asyncio.to_thread(desk.open_alerts))
+
+
+async def _entry(desk: Desk, user: User, request: web.Request) -> web.Response:
+    return _page("entry.html", user=user, line=await asyncio.to_thread(desk.line, request.match_info["key"]))
+
+
+async def _blank(form: Form, _: Desk, user: User, request: web.Request) -> web.Response:
+    """The key is made here, so that a second click on the button is a repeat."""
+    return _page("form.html", user=user, form=form, values=request.query, key=uuid.uuid4(), problem="")
+
+
+async def _filled(form: Form, desk: Desk, user: User, request: web.Request) -> web.Response:
+    try:
+        sent = await request.post()
+    except (ValueError, LookupError) as error:
+        raise InputError(f"the form cannot be read: {error}") from None
+    values = {name: value.strip() for name, value in sent.items() if isinstance(value, str)}
+    key = values.get("idempotency_key", "")
+    try:
+        await asyncio.to_thread(desk.submit, user, key, _request_of(form, values))
+    except VicinalError as error:
+        status, _ = refusal_of(error)
+        again = (
+            key if status >= 500 else uuid.uuid4()
+        )  # The store may have an entry whose write seemed to fail.
+        return _page("form.html", status, user, form=form, values=values, key=again, problem=str(error))
+    return web.Response(status=303, headers={"Location": f"/log/{quote(key, safe='')}"})
+
+
+def _request_of(form: Form, values: dict[str, str]) -> AnyRequest:
+    given: dict[str, Any] = {}
+    for field in form.fields:
+        if value := values.get(field.name):
+            given[field.name] = f"{value}Z" if field.type == "datetime-local" else value
+    if form.sort is EditSensors:
+        given = {"reason": given.pop("reason", ""), "sensors": [given]}
+    try:
+        return msgspec.convert(given, form.sort, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from None
+
+
+async def _style(*_: object) -> web.Response:
+    return web.Response(
+        text=(resources.files(__package__) / "templates/desk.css").read_text(), content_type="text/css"
+    )
+
+
+ROUTES: list[tuple[str, str, Any]] = [
+    ("GET", "/", _home),
+    ("GET", "/alerts", _alerts),
+    ("GET", "/log/{key:.+}", _entry),
+    ("GET", "/desk.css", _style),
+    *(("GET", f"/{name}", partial(_blank, form)) for name, form in FORMS.items()),
+    *(("POST", f"/{name}", partial(_filled, form)) for name, form in FORMS.items()),
+]
