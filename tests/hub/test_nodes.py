@@ -190,6 +190,7 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outl
     hub.nodes = Nodes(HubFile.load(tmp_path / "h1", "h1"), tmp_path / "h1" / "data")
     note(hub.nodes)
     assert hub.post() and batches[-1].schedule == 1
+    del hub.nodes._ask
 
     async def witness(proposals_ms):
         with suppress(Unavailable):
