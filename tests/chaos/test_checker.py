@@ -194,9 +194,22 @@ def refuses_beside_a_lost_zone(record):
     record.answers.append(Answer(Ask.NEWEST, "n3", CLOSE_S, {}, status=503))
 
 
+def reads_on_narrow_links(record, count):
+    record.faults.append(Fault("backlog-on-narrow-links", CLOSE_S + 1, CLOSE_S + 4, serves_all=True))
+    record.answers = [each for each in record.answers if each.ask is not Ask.NEWEST or each.asked_s < CLOSE_S]
+    for _ in range(count):
+        record.add(Ask.NEWEST, "n1", CLOSE_S + 1.5, rows(WINDOW, False))
+
+
+@pytest.mark.parametrize(("count", "verdict"), [(0, "inconclusive"), (2, "inconclusive"), (3, "pass")])
+def test_narrow_links_pass_only_with_a_read_of_the_newest_for_each_second(count, verdict):
+    reads_on_narrow_links(record := faultless(), count)
+    assert record.verdict().verdict == verdict
+
+
 def refuses_on_narrow_links(record):
-    record.faults.append(Fault("backlog-on-narrow-links", CLOSE_S - 6, CLOSE_S + 9, serves_newest=True))
-    record.answers.append(Answer(Ask.NEWEST, "n3", CLOSE_S, {}, status=503))
+    reads_on_narrow_links(record, 300)
+    record.answers.append(Answer(Ask.HISTORY, "n3", CLOSE_S + 1.5, {}, status=503))
 
 
 def names_a_cause_late(record):
@@ -236,6 +249,47 @@ def test_a_floor_passes_only_after_a_restore_of_all_nodes():
     assert not (verdict := record.verdict()).broken and verdict.evidence["raised rows"]
     record.faults.pop()
     assert record.verdict().broken
+
+
+@pytest.mark.parametrize(
+    ("story", "passes"),
+    [
+        ("R 1", True),
+        ("R 1 R 3", True),
+        ("R 1 R 4 R 11", True),
+        ("R R 3", True),
+        ("R 2", False),
+        ("R 3", False),
+        ("R 1 2", False),
+        ("R 0 1", False),
+        ("R 1 R 2", False),
+        ("R 1 R 3 4", False),
+        ("R R 1 3", False),
+        ("r 1", True),
+        ("r 0 1", True),
+        ("R r 1 3", True),
+        ("R r 0 1 3", False),
+    ],
+)
+def test_a_restore_earns_one_raise_of_a_version_and_only_by_its_floor(story, passes):
+    """After the last reads come restores (`R`, or `r` if unfinished), and reads with so many millions."""
+    record = faultless()
+    for at_s, step in zip(range(FINAL_S + 20, FINAL_S + 99, 2), story.split(), strict=False):
+        if step in "Rr":
+            recovered_s = at_s + 1 if step == "R" else FINAL_S + 99
+            record.faults.append(Fault("restore-all", at_s, at_s + 0.5, recovered_s=recovered_s))
+        else:
+            raised = [each | {"version": each["version"] + int(step) * 10**6} for each in rows(WINDOW, True)]
+            record.add(Ask.WINDOW, "n1", at_s, raised, WINDOW)
+    assert broken(record) == (set() if passes else {Promise.REVISED_FOR_CAUSE})
+
+
+@pytest.mark.parametrize(("millions", "passes"), [((2, 2), True), ((2, 3), False), ((361, 361), False)])
+def test_an_hour_is_raised_by_no_more_than_its_windows_and_once(millions, passes):
+    restores_all(record := faultless(), FINAL_S)
+    for at_s, each in enumerate(millions, FINAL_S):
+        record.add(Ask.SPAN, "n1", at_s, hour(2, VERSION_BASE + 2 + each * 10**6))
+    assert broken(record) == (set() if passes else {Promise.REVISED_FOR_CAUSE})
 
 
 def answers_alone(record):

@@ -31,6 +31,8 @@ from vicinal.testing.readers.log import Ask, Read, ReadLog
 ANSWER_S = 8.0
 HOP_S = 0.3
 """A reader moves on after this long, though it still records a later answer."""
+POINT_SHARE = 0.05
+"""So many reads of points come on top of the others."""
 WATCH_S = 45.0
 SETTLE_S = 120.0
 CALM_S = 8.0
@@ -73,7 +75,12 @@ class _Recorder:
     async def _follow_story(self, reads_per_s: float) -> None:
         story = self._story
         await asyncio.sleep(story.start_s - time.time())
-        for work in (self._feel_stalls(), self._follow_feed(), self._hop(reads_per_s)):
+        for work in (
+            self._feel_stalls(),
+            self._follow_feed(),
+            self._hop(reads_per_s),
+            self._ask_points(reads_per_s),
+        ):
             self._start(work)
         for window in story.measured:
             await asyncio.sleep(story.timing.close_s(window) - 0.2 - time.time())
@@ -112,16 +119,22 @@ class _Recorder:
         self._writer.submit(self._log.add, read, body)
         return status, body
 
-    async def _tour(self, question: Question, but: str = "") -> None:
+    async def _tour(self, question: Question, but: str = "", chance: random.Random | None = None) -> None:
         """The same question to one node after another, which is when a stale answer shows."""
         nodes = [node for node in self._urls if node != but]
-        for node in self._random.sample(nodes, len(nodes)):
+        for node in (chance or self._random).sample(nodes, len(nodes)):
             await asyncio.wait([self._start(self._ask(question, node))], timeout=HOP_S)
 
     async def _hop(self, reads_per_s: float) -> None:
         while True:
             await asyncio.sleep(self._random.expovariate(reads_per_s / len(self._urls)))
             self._start(self._tour(self._questions.draw(time.time())))
+
+    async def _ask_points(self, reads_per_s: float) -> None:
+        chance = random.Random(f"points {self._story.seed}")
+        while True:
+            await asyncio.sleep(chance.expovariate(POINT_SHARE * reads_per_s / len(self._urls)))
+            self._start(self._tour(self._questions.point(time.time(), chance), chance=chance))
 
     async def _watch(self, window: int, node: str, first: asyncio.Event) -> None:
         close_s = self._story.timing.close_s(window)

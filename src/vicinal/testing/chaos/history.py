@@ -63,8 +63,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Whether it is a clean stop of a node that was safe to stop."""
     others_serve: bool = False
     """Whether all but its `nodes` must answer every read, once they have had a moment to notice it."""
-    serves_newest: bool = False
-    """Whether nearly all reads of the newest results must be answered meanwhile."""
+    serves_all: bool = False
+    """Whether every node must answer every read meanwhile."""
     misread: str = ""
     """Reads of evicted history that were neither right nor refused."""
     cause: str = ""

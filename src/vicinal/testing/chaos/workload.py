@@ -16,7 +16,7 @@ from vicinal.testing.chaos import partners
 from vicinal.testing.chaos.city import late_sensors, spare_sensors
 from vicinal.testing.readers.log import Ask
 
-RECENT_WINDOWS = 8
+RECENT_WINDOWS, POINT_WINDOWS = 8, 4
 SENSORS_OF_EACH_SORT = 3
 FINAL_PAGE = 200
 
@@ -48,6 +48,21 @@ class Questions:
         self._districts = [f"/v1/districts/{quote(district, safe='')}" for district in districts]
         of_sensors = [city.district_ids[city.district[sensor]] for sensor in sensors]
         self._district_of = dict(zip(self._sensors + self._districts, of_sensors + districts, strict=True))
+        self._spots = [
+            (f"/v1/point?lat={city.lat[each]:.7f}&lon={city.lon[each]:.7f}&stat=avg", district)
+            for each, district in zip(sensors, of_sensors, strict=True)
+        ]
+
+    def point(self, now_s: float, chance: random.Random) -> Question:
+        """At a sensor, so that its cell is known. Its own `chance` leaves the other questions as they are."""
+        path, district = chance.choice(self._spots)
+        if chance.random() < 0.5:
+            return Question(Ask.POINT, path, district=district)
+        window = max(
+            self._timing.window_at(now_s) - chance.randrange(POINT_WINDOWS), self._story.measured.start
+        )
+        path += f"&view=first&at={self._timing.start_s(window)}"
+        return Question(Ask.POINT, path, (window, window + 1), district=district)
 
     def draw(self, now_s: float) -> Question:
         chance, current = self._random, self._timing.window_at(now_s)

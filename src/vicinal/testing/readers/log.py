@@ -31,6 +31,8 @@ class Ask(StrEnum):
     FIRST = "first"
     """A window as it was first published."""
     FINAL_SPAN = "final span"
+    POINT = "point"
+    """One spot's newest window, or one window of it as first published."""
 
 
 class Read(msgspec.Struct, frozen=True, array_like=True):

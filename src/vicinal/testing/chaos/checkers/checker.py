@@ -18,17 +18,16 @@ from vicinal.core.sensors.city import City
 from vicinal.live import warm
 from vicinal.live.scenario import Story
 from vicinal.recording.periods import Outage
-from vicinal.results.rollup import VERSION_BASE
 from vicinal.site import paths
-from vicinal.site.floors import SERIAL_GAP
 from vicinal.site.site import Site
 from vicinal.testing.chaos import history as record
 from vicinal.testing.chaos import liars, partners
 from vicinal.testing.chaos.checkers import reads as check_reads
 from vicinal.testing.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.testing.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
-from vicinal.testing.chaos.checkers.diagnoses import causes_are_named, newest_is_served
+from vicinal.testing.chaos.checkers.diagnoses import causes_are_named, narrow_links_serve
 from vicinal.testing.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
+from vicinal.testing.chaos.checkers.floors import Floors
 from vicinal.testing.chaos.checkers.heat import HeatPlan
 from vicinal.testing.chaos.checkers.means import expect_means
 from vicinal.testing.chaos.checkers.microphones import Microphones, room_db
@@ -36,6 +35,7 @@ from vicinal.testing.chaos.checkers.observations import EXACT, KINDS, LEQ, ROW, 
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.parts import Held, parts_of
 from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
+from vicinal.testing.chaos.checkers.points import check_points
 from vicinal.testing.chaos.checkers.results import Backfill, RowChecks
 from vicinal.testing.chaos.checkers.times import Times
 from vicinal.testing.chaos.checkers.truth import Expected, corrected_again, expect
@@ -160,8 +160,9 @@ def check(history: History) -> Verdict:
     check_reads.statuses_are_documented(reads, findings)
     restarts_go_unnoticed(reads, history.received, faults, findings)
     causes_are_named(faults, findings)
-    newest_is_served(faults, history.reads, findings)
-    check_reads.newest_never_goes_back(reads, held, parts, findings)
+    narrow_links_serve(faults, history.reads, findings)
+    of_points = check_points(reads, history.body, parts, story.timing, EARLY_S, findings)
+    check_reads.newest_never_goes_back(reads, {**held, **of_points}, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.live_nodes_serve(reads, faults, findings)
     check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)
@@ -230,7 +231,10 @@ class _Results:
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
         self._things = Things(history.city, history.spares, any(rule.time_zone for rule in history.rules))
-        self._checks = RowChecks(self._things, history.reads, findings, history.additions_s, history.backfill)
+        self._floors = Floors(history.faults, history.reads, self._timing.window_s)
+        self._checks = RowChecks(
+            self._things, history.reads, findings, history.additions_s, history.backfill, self._floors
+        )
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(KINDS)])
         self._held: dict[int, dict[int, set[int]]] = {}
@@ -375,7 +379,7 @@ class _Results:
         for place, read in enumerate(self._history.reads):
             if read.status == 200 and read.whole:
                 large[read.windows[0]].append(place)
-            elif read.status == 200 and read.ask not in ALERT_ASKS:
+            elif read.status == 200 and read.ask not in (*ALERT_ASKS, Ask.POINT):
                 small.append(self._rows(place))
         return np.concatenate(small), large
 
@@ -389,7 +393,7 @@ class _Results:
                 return np.empty(0, ROW)
         rows = self._parsed[read.body].copy()
         rows["read"] = place
-        self._lower(rows, read)
+        self._floors.take_off(rows, place)
         if read.ask not in (Ask.SPAN, Ask.FINAL_SPAN):
             if (early := rows["end_s"] > read.done_s + EARLY_S).any():
                 self._findings.broke(Promise.CLOSED, f"{self._things.describe(rows[early][0])} from {read}")
@@ -399,14 +403,6 @@ class _Results:
                 part: set(np.unique(windows[parts == part]).tolist()) for part in np.unique(parts).tolist()
             }
         return rows
-
-    def _lower(self, rows: Rows, read: Read) -> None:
-        """Takes off the floors that restores of all nodes gave, since those lose nothing here."""
-        restores = (each for each in self._history.faults if each.kind == "restore-all")
-        if ends_s := [each.recovered_s or math.inf for each in restores if each.start_s < read.done_s]:
-            floors = rows["version"] % VERSION_BASE // SERIAL_GAP * SERIAL_GAP
-            rows["raised"] = np.where(rows["start_s"] < max(ends_s), floors, 0)
-            rows["version"] -= rows["raised"]
 
     def _counts(self, sent: Sent) -> bool:
         return sent.settled_s < self._settled_s

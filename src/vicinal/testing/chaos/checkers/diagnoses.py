@@ -7,7 +7,8 @@ from vicinal.testing.chaos.history import Fault
 from vicinal.testing.readers.log import Ask, Read
 
 NAME_S, NAMED_SHARE = 30.0, 0.95
-FAILED_SHARE = 0.01
+NEWEST_READS_PER_S_MIN = 1.0
+"""With fewer on narrow links, a run shows nothing."""
 
 
 def causes_are_named(faults: Sequence[Fault], findings: Findings) -> None:
@@ -24,12 +25,13 @@ def causes_are_named(faults: Sequence[Fault], findings: Findings) -> None:
             findings.broke(Promise.NOT_DOWN, f"{' and '.join(fault.called_down)} in {fault}")
 
 
-def newest_is_served(faults: Sequence[Fault], reads: Sequence[Read], findings: Findings) -> None:
-    for fault in (each for each in faults if each.serves_newest):
-        asked = [
-            read for read in reads if read.ask is Ask.NEWEST and fault.start_s <= read.asked_s <= fault.end_s
-        ]
-        failed = [read for read in asked if read.status != 200]
-        findings.evidence["reads on narrow links"] += len(asked)
-        if failed and len(failed) >= FAILED_SHARE * len(asked):
-            findings.broke(Promise.NARROW, f"{len(failed)} of {len(asked)} in {fault}, such as {failed[0]}")
+def narrow_links_serve(faults: Sequence[Fault], reads: Sequence[Read], findings: Findings) -> None:
+    for fault in (each for each in faults if each.serves_all):
+        during = [read for read in reads if fault.start_s <= read.done_s and read.asked_s <= fault.end_s]
+        findings.evidence["reads on narrow links"] += len(during)
+        for read in during:
+            if read.status not in (200, 404):
+                findings.broke(Promise.NARROW, f"{read} answered {read.status} during {fault}")
+        newest = sum(read.ask is Ask.NEWEST for read in during)
+        if newest < NEWEST_READS_PER_S_MIN * (fault.end_s - fault.start_s):
+            findings.doubts.append(f"only {newest} reads of the newest results were made during {fault}")

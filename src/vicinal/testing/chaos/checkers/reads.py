@@ -31,7 +31,8 @@ class _Seen:
 
     def check(self, read: Read, windows: set[int], findings: Findings) -> None:
         seen_s, known = self._seen_s, self._newest[bisect_left(self._times_s, read.asked_s)]
-        if read.ask is Ask.NEWEST and max(windows, default=-1) < known:
+        is_of_newest = read.ask is Ask.NEWEST or (read.ask is Ask.POINT and not any(read.windows))
+        if is_of_newest and max(windows, default=-1) < known:
             findings.broke(Promise.NEWEST, f"{read} gave {windows}; {known} was read at {seen_s[known]:.3f}")
         for window in range(*read.windows):
             if window not in windows and seen_s.get(window, math.inf) < read.asked_s:

@@ -7,6 +7,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.results.revisions import first_estimate, only_flag_changed
+from vicinal.testing.chaos.checkers.floors import Floors
 from vicinal.testing.chaos.checkers.observations import AVG, EXACT, LEQ, SUM, UNKNOWN, Rows, Things
 from vicinal.testing.chaos.checkers.truth import Expected
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
@@ -38,11 +39,12 @@ class RowChecks:
         findings: Findings,
         additions_s: Sequence[float],
         backfill: Backfill | None,
+        floors: Floors | None = None,
     ) -> None:
         """`additions_s` are the times from which edits added sensors."""
         self._things, self._reads, self._findings = things, reads, findings
         self._additions_s = np.array(additions_s)
-        self._backfill = backfill
+        self._backfill, self._floors = backfill, floors
         self._first = np.array([read.ask is Ask.FIRST for read in reads], bool)
         self._asked_s = np.where(self._first, -np.inf, [read.asked_s for read in reads])
         self._done_s = np.array([read.done_s for read in reads])
@@ -61,11 +63,13 @@ class RowChecks:
         self._one_value(rows, same, corrected)
         self._report(Promise.FIRST, rows, self._first[rows["read"]] & (rows["version"] != 1))
         self._never_back(rows, result, self._done_s, self._asked_s, Promise.VERSION)
-        if rows["raised"].any():
+        if self._floors and rows["raised"].any():
             shown = rows.copy()
             shown["version"] += shown["raised"]
             shown = shown[np.lexsort((shown["version"], result))]
-            self._never_back(shown, result, self._done_s, self._asked_s, Promise.VERSION)
+            if self._never_back(shown, result, self._done_s, self._asked_s, Promise.VERSION):
+                unearned = self._floors.unearned(rows, result)
+                self._report(Promise.REVISED_FOR_CAUSE, rows, unearned, raised=rows["raised"])
             self._findings.evidence["raised rows"] += int((rows["raised"] > 0).sum())
         fed = self._fed[rows["read"]]
         in_turn = np.arange(len(self._reads), dtype=np.float64)
@@ -124,10 +128,10 @@ class RowChecks:
 
     def _never_back(
         self, rows: Rows, result: Ints, done_s: Floats, asked_s: Floats, promise: Promise
-    ) -> None:
-        """Checks that no version went back. The rows are sorted by result and version."""
+    ) -> bool:
+        """Checks that no version went back, and says so. The rows are sorted by result and version."""
         if not len(rows):
-            return
+            return True
         versions, starts = rows["version"], np.flatnonzero(np.diff(result, prepend=-1))
         varied = np.maximum.reduceat(versions, starts) > versions[starts]
         keep = np.repeat(varied, np.diff([*starts, len(rows)]))
@@ -140,6 +144,7 @@ class RowChecks:
         known = highest[: len(rows)]
         back = (known >= 0) & (result[known] == result) & (rows["version"][known] > rows["version"])
         self._report(promise, rows, back, rows[known])
+        return not back.any()
 
     def against(self, rows: Rows, expected: Expected) -> None:
         """`expected` has an entry for each row."""

@@ -43,7 +43,7 @@ class Promise(StrEnum):
     CLOSED = "no window is published before it closes"
     SECOND_NODE = "a planned restart fails no read for a client that tries a second node"
     TOLD_ONCE = "a planned restart repeats no message to a webhook"
-    NARROW = "on the least bandwidth, under 1% of reads of the newest results fail"
+    NARROW = "on the least bandwidth, no read fails"
     NAMED = "status names the cause of at least 95% of grey failures within 30 s"
     NOT_DOWN = "status never calls a sound node down"
 

@@ -24,7 +24,7 @@ ASK_S = 1.0
 FORGET_S = 70.0
 """A node remembers a cause for up to a minute."""
 HUNG_S = 3600.0
-LEAST_BYTES_PER_S, BYTES_PER_SENSOR_S = 125_000, 6.25
+LEAST_BYTES_PER_S, BYTES_PER_SENSOR_S = 32_000, 6.25
 """The bandwidth that the manual asks for."""
 HELD_WINDOWS = 3
 NEEDED_S = 100
@@ -86,7 +86,7 @@ def narrow_link(s: Nemesis) -> Fault:
     """A node's links have a small part of the bandwidth that the manual asks for."""
     shape = Shape(
         0.015,
-        bytes_per_s=_least_bytes_per_s(s) / s.random.choice((16, 32)),
+        bytes_per_s=_least_bytes_per_s(s) / s.random.choice((4, 8)),
         queue_s=s.random.choice((0.5, 2.0)),
     )
     return _shape_links(s, Cause.LINK_NARROW, shape)
@@ -112,7 +112,7 @@ def backlog_on_narrow_links(s: Nemesis) -> Fault:
         held_s = time.time()
         time.sleep(HELD_WINDOWS * s.window_s)
         cluster.release_uplinks(held)
-        fault = s.last([], NAME_S, holds_up=tuple(held), began_s=held_s, serves_newest=True)
+        fault = s.last([], NAME_S, holds_up=tuple(held), began_s=held_s, serves_all=True)
     return replace(fault, held_s=(held_s, fault.start_s))
 
 

@@ -1,0 +1,60 @@
+"""Checks the answers for points. They have no versions, so only a window's first view must stay as it is."""
+
+from collections.abc import Callable, Mapping, Sequence
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+
+from vicinal.core.timing import Timing
+from vicinal.testing.chaos.checkers.parts import Held
+from vicinal.testing.chaos.checkers.verdict import Findings, Promise
+from vicinal.testing.readers.log import Ask, Read
+
+
+class _Row(msgspec.Struct):
+    window_start: datetime
+    kind: str
+    status: Literal["partial", "unknown"]
+    mean: float | None
+    lo: float | None
+    hi: float | None
+
+    def is_sound(self) -> bool:
+        if self.lo is None or self.mean is None or self.hi is None:
+            return self.status == "unknown" and self.lo is self.mean is self.hi
+        return self.status == "partial" and self.lo <= self.mean <= self.hi
+
+
+class _Answer(msgspec.Struct):
+    results: list[_Row]
+
+
+def check_points(
+    reads: Sequence[Read],
+    body: Callable[[Read], bytes],
+    parts: Mapping[str, int],
+    timing: Timing,
+    early_s: float,
+    findings: Findings,
+) -> Held:
+    """Returns the window of each answer. None may come over `early_s` before its close."""
+    held, firsts = dict[int, dict[int, set[int]]](), dict[str, tuple[Read, list[_Row]]]()
+    for place, read in enumerate(reads):
+        if read.ask is not Ask.POINT or read.status != 200:
+            continue
+        findings.evidence["points"] += 1
+        try:
+            rows = msgspec.json.decode(body(read), type=_Answer).results
+        except msgspec.DecodeError as error:
+            findings.broke(Promise.WELL_FORMED, f"{read}: {error}")
+            continue
+        windows = {timing.window_at(row.window_start.timestamp()) for row in rows}
+        held[place] = {parts[read.district]: windows}
+        if len(windows) != 1 or not all(row.is_sound() for row in rows):
+            findings.broke(Promise.WELL_FORMED, f"{read} gave {rows}")
+        elif timing.close_s(max(windows)) > read.done_s + early_s:
+            findings.broke(Promise.CLOSED, f"{read} gave {rows}")
+        elif any(read.windows) and (first := firsts.setdefault(read.path, (read, rows)))[1] != rows:
+            findings.broke(Promise.FIRST, f"{read} gave {rows}, but {first[0]} gave {first[1]}")
+    return held
