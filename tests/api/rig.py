@@ -95,6 +95,7 @@ class Protocol:
         self.damage = []
         self.before_answer = None
         self.handler = None
+        self.narrow = ()
 
     async def confirm(self, claims):
         self.calls += 1

@@ -27,7 +27,7 @@ class Cell:
     """Three replicas that take as long as they are told to, on a virtual clock, and a fourth node's reads."""
 
     def __init__(self, loop):
-        self.loop, self.asked = loop, []
+        self.loop, self.asked, self.narrow = loop, [], ()
         self.takes_s = dict.fromkeys(["n1", "n2", "n3"], 0.005)
         site = SimpleNamespace(
             span=lambda _: (0, 1 << 48), cell=lambda _: SimpleNamespace(replicas=list(self.takes_s))
@@ -78,6 +78,17 @@ def test_passing_over_a_stuck_replica_never_gets_slower(cell):
         cell.takes_s[stuck] = NEVER_S
         assert cell.read(count=100)[1:] == (0.155, 200)
         cell.takes_s[stuck] = 0.005
+
+
+def test_beside_a_narrow_link_a_second_replica_is_asked_later_and_has_longer(cell):
+    cell.narrow, cell.takes_s = ["n1"], dict.fromkeys(cell.takes_s, 1.5)
+    assert cell.read()[1:] == (1.5, 1)
+    cell.takes_s = dict.fromkeys(cell.takes_s, 5.0)
+    assert cell.read()[1:] == (5.0, 3)
+    cell.narrow = ["a node of other cells"]
+    cell.takes_s = dict.fromkeys(cell.takes_s, 0.005)
+    cell.takes_s[cell.read()[0]] = NEVER_S
+    assert cell.read()[1:] == (0.155, 2)
 
 
 @pytest.mark.parametrize(("quick_reads", "idle_s"), [(pace.ANSWERS_KEPT, 0), (0, pace.MEMORY_S)])

@@ -17,7 +17,7 @@ class Node:
     """Reads other nodes' cells on a virtual clock. Those that are `lost` answer nothing."""
 
     def __init__(self, *lost):
-        self.lost, self.limits, self.calls = set(lost), Limits(), 0
+        self.lost, self.limits, self.calls, self.narrow = set(lost), Limits(), 0, ()
         plan, cell = SimpleNamespace(cells=[]), SimpleNamespace(replicas=["n1", "n2", "n3"])
         site = SimpleNamespace(span=lambda _: (0, 1 << 48), cell=lambda _: cell, newest=plan, plans=[plan])
         catalog = SimpleNamespace(site=site, cells_over=None)

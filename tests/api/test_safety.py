@@ -153,7 +153,7 @@ def test_a_quorum_confirms_just_what_a_majority_holds(seed):
     async def confirm_all():
         return await asyncio.gather(*(quorum.confirm(Claim(cell, 0, 1, 0)) for cell in cells))
 
-    quorum = Quorum("a", catalog, SimpleNamespace(check=check))
+    quorum = Quorum("a", catalog, SimpleNamespace(check=check, narrow=()))
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         for _ in range(20):
             delays_s = {node: chance.choice([0, 0.001, 0.1, 9]) for node in "abcde"}

@@ -19,8 +19,15 @@ PACKET_BYTES, DELAY_S = 1400, 0.02
 class Link:
     """Each end answers a number with so many bytes, and bytes with themselves."""
 
-    def __init__(self, bytes_per_s, packet_bytes=PACKET_BYTES):
-        self.bytes_per_s, self.packet_bytes = bytes_per_s, packet_bytes
+    def __init__(self, bytes_per_s, packet_bytes=PACKET_BYTES, delay_s=DELAY_S, busy_s=0):
+        """An end that is busy reads only every `busy_s`, all that has come."""
+        self.bytes_per_s, self.packet_bytes, self.delay_s, self.busy_s = (
+            bytes_per_s,
+            packet_bytes,
+            delay_s,
+            busy_s,
+        )
+        self.ends, self._unread = [], {}
         self.free_s, self.carried, self.handled, self.is_cut = [0.0, 0.0], 0, [], False
 
     async def _handle(self, request):
@@ -36,11 +43,13 @@ class Link:
             end.connection_made(
                 SimpleNamespace(
                     write=lambda data, way=way: self._carry(way, data, ends[1 - way]),
+                    get_extra_info=lambda _: None,
                     is_closing=lambda: False,
                     get_write_buffer_size=lambda: 0,
                     abort=lambda: [each.connection_lost(None) for each in ends],
                 )
             )
+        self.ends += ends
         if paced:
             ends[0].pace()
         return ends[0]
@@ -50,7 +59,17 @@ class Link:
             packet = data[at : at + self.packet_bytes]
             self.carried += len(packet)
             self.free_s[way] = max(self.free_s[way], monotonic_s()) + len(packet) / self.bytes_per_s
-            asyncio.get_running_loop().call_at(self.free_s[way] + DELAY_S, receiver.data_received, packet)
+            asyncio.get_running_loop().call_at(
+                self.free_s[way] + self.delay_s, self._arrive, receiver, packet
+            )
+
+    def _arrive(self, receiver, packet):
+        if receiver not in self._unread:
+            read_s = self.busy_s and self.busy_s - monotonic_s() % self.busy_s
+            asyncio.get_running_loop().call_later(
+                read_s, lambda: receiver.data_received(self._unread.pop(receiver))
+            )
+        self._unread[receiver] = self._unread.get(receiver, b"") + packet
 
 
 def run(story):
@@ -126,16 +145,51 @@ def test_a_stranger_cannot_have_pieces_kept_for_it():
     run(story)
 
 
-def test_on_a_narrow_link_it_gives_way_to_a_live_message_and_then_goes_on():
+def test_an_urgent_call_overtakes_the_others_at_the_links_full_rate():
     async def story():
-        bulk, quick = (link := Link(250e3)).connect(paced=True), link.connect(paced=False)
+        bulk = (link := Link(250e3)).connect(paced=True)
         transfer = asyncio.create_task(bulk.call(bytes(1 << 21), 5))
         await asyncio.sleep(3)
-        queued = bulk.pacer.queued_bytes
-        with bulk.pacer.giving_way():
-            await quick.call(1, 5)
-            await asyncio.sleep(1)
-        assert queued - bulk.pacer.queued_bytes < 0.25 * link.bytes_per_s
-        assert len(await transfer) == 1 << 21 and monotonic_s() < 19
+        await bulk.call(bytes(250_000), 5, urgent=True)
+        assert len(link.handled) == 1 and monotonic_s() < 3 + 2 * 1.3
+        assert len(await transfer) == 1 << 21
+
+    run(story)
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "delay_s", "busy_s", "is_narrow"),
+    [
+        (32e3, 0.015, 0, True),
+        (250e3, 0.015, 0, True),
+        (125e3, 0.001, 0, True),
+        (32e3, 0.15, 0, True),
+        (1e8, 0.001, 0, False),
+        (1e8, 0.15, 0, False),
+        (1e8, 0.001, 0.2, False),
+        (1e8, 0.15, 0.2, False),
+    ],
+)
+def test_a_probe_shows_both_ends_a_narrow_link_but_distance_and_a_busy_process_do_not(
+    bytes_per_s, delay_s, busy_s, is_narrow
+):
+    async def story():
+        bulk = (link := Link(bytes_per_s, delay_s=delay_s, busy_s=busy_s)).connect(paced=True)
+        bulk.probe()
+        assert await bulk.call(b"next", 5) == b"next"
+        assert [each.narrow_s > each.wide_s for each in link.ends] == [is_narrow] * 2
+
+    run(story)
+
+
+@pytest.mark.parametrize(("delay_s", "busy_s"), [(0.001, 0), (0.3, 0), (0.001, 0.3)])
+def test_a_link_that_was_narrow_is_soon_found_wide_even_if_it_is_then_far_or_busy(delay_s, busy_s):
+    async def story():
+        bulk = (link := Link(32e3)).connect(paced=True)
+        await bulk.call(bytes(50_000), 5)
+        assert bulk.narrow_s > bulk.wide_s
+        link.bytes_per_s, link.delay_s, link.busy_s, began_s = 1e8, delay_s, busy_s, monotonic_s()
+        await bulk.call(bytes(400_000), 5)
+        assert bulk.wide_s > bulk.narrow_s and monotonic_s() - began_s < 0.1 + 22 * 2 * (delay_s + busy_s)
 
     run(story)

@@ -159,6 +159,7 @@ class Node:
         self._stop_safety = StopSafety(
             site, name, mesh, self._cells, self._lack, member.detector.hear_of_stop
         )
+        mesh.inbound = self._link.made_by
         self._reads: ReadProcess = ReadProcess(
             [str(site.path), name, str(data_dir), self._host],
             self._cells,
@@ -172,6 +173,7 @@ class Node:
             lambda: self._notifier.stoppages.known(),
             self._has_credible_time,
             self._mender.suspect,
+            mesh.narrow_peers,
         )
         self._notifier: Notifier = Notifier(
             site,
@@ -272,7 +274,7 @@ class Node:
             rebuilt_before=partial(site.rebuilt_before, name),
             raises_floors=partial(may_raise, site, name),
             restored_s=self._member.restored_s,
-            traffic=LinkTraffic(self._mesh, self._link.made_by),
+            traffic=LinkTraffic(self._mesh),
             on_damage=self._mender.suspect,
         )
         return HeldCell(

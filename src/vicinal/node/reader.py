@@ -6,7 +6,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -83,6 +83,7 @@ class ParentUpstream:
         access.clock_agreed = False
         self._background = Background()
         self._mesh = Mesh(site, node, access, self._background)
+        self.narrow: Collection[str] = ()
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
         self.configured = asyncio.Event()
         self._drain: Drain | None = None
@@ -190,7 +191,7 @@ class ParentUpstream:
         if isinstance(message, reader.Credentials):
             if message.data:
                 self.access.adopt(message.data)
-            self.access.clock_agreed = message.clock_agreed
+            self.access.clock_agreed, self.narrow = message.clock_agreed, message.narrow
             offset_s = message.now_s - time.monotonic()
             self.access.confirmed, self.access.now_s = message.confirmed, lambda: time.monotonic() + offset_s
             return Done()

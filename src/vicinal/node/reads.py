@@ -52,6 +52,7 @@ class ReadProcess:
         stoppages: Callable[[], Awaitable[list[Stoppage]]],
         has_time: Callable[[], bool],
         on_damage: Callable[[], None] = lambda: None,
+        narrow_peers: Callable[[], list[str]] = list,
     ) -> None:
         """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
 
@@ -61,7 +62,7 @@ class ReadProcess:
         self._cells = cells
         self._access = access
         self._has_time = has_time
-        self._on_damage = on_damage
+        self._on_damage, self._narrow_peers = on_damage, narrow_peers
         self.credentials_changed, self._credentials_shared = Signal(), Signal()
         self._revision_obeyed: int | None = None
         """Of the credentials by which the read process may admit readers. None if there is no process."""
@@ -101,7 +102,9 @@ class ReadProcess:
         while True:
             state = access.revision, access.confirmed
             data = None if access.revision == shared[0] else access.data
-            view = asks.Credentials(data, access.confirmed, access.now_s(), self._has_time())
+            view = asks.Credentials(
+                data, access.confirmed, access.now_s(), self._has_time(), self._narrow_peers()
+            )
             with suppress(Unavailable):
                 await connection.call(view, HINT_S)
                 shared, self._revision_obeyed = state, state[0]

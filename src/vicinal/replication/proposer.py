@@ -200,7 +200,7 @@ class Proposer:
         """On a narrow link a rival's block outlasts any backoff, and each new try would send it again."""
         traffic, until_s = self._peers.traffic, monotonic_s() + RIVAL_S
         while monotonic_s() < until_s and any(
-            traffic.is_full(peer) or traffic.is_arriving(peer) for peer in self._peers.heard()
+            traffic.is_slowed(peer) or traffic.is_arriving(peer) for peer in self._peers.heard()
         ):
             await self._state.changed.wait(BACKOFF_S)
             if await self._state.serial(value.window) >= value.serial:

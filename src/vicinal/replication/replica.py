@@ -23,10 +23,12 @@ from vicinal.replication.messages import (
     Check,
     Checked,
     Commit,
+    Decided,
     Done,
     Heartbeat,
     Hello,
     Intact,
+    Nack,
     Numbers,
     Prepare,
     Redeem,
@@ -268,7 +270,7 @@ class Replica:
             case Prepare() | Accept():
                 window = request.window if isinstance(request, Prepare) else request.value.window
                 self._permissions.require(VOTE, window)
-                return await self.state.vote(request)
+                return self._briefly(await self.state.vote(request), request)
             case Commit():
                 await self._learn(request)
                 return Done()
@@ -280,6 +282,11 @@ class Replica:
                 if isinstance(request, AskOpen):
                     self.tokens.spend(request.node)
                 return await anti_entropy.answer(self.state, request)
+
+    def _briefly(self, reply: Reply, request: Prepare | Accept) -> Reply:
+        """On a narrow link a late proposer gets a no, as the decided block is likely on its way to it."""
+        is_narrow = isinstance(reply, Decided) and any(map(self.peers.traffic.is_narrow, self.config.peers))
+        return Nack(request.ballot) if is_narrow else reply
 
     def problems(self) -> list[str]:
         disputes = [

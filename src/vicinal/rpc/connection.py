@@ -21,6 +21,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.rpc.compression import BYTES_MIN, compressed, expanded
 from vicinal.rpc.pacer import Key, Pacer
+from vicinal.rpc.tcp_counts import TcpCounts, counts_of
 
 log = logging.getLogger(__name__)
 FRAME_BYTES_MAX = 1 << 29
@@ -30,6 +31,9 @@ MOVING_S_MAX = 120.0
 ARRIVING_S = 0.75
 """Longer than a lost packet or a TLS record takes on a narrow link."""
 TRICKLE_S = 0.25
+PROBE_BYTES = 40_000
+WIDTH_S = 5.0
+"""The same finding is told again after this long, since the newest of a link's connections counts."""
 _HEADER = struct.Struct("<IQB")
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -49,6 +53,9 @@ class _Kind(IntEnum):
     REPLY_PIECE = 7
     ARRIVED = 8
     """Its number counts pieces."""
+    WIDTH = 9
+    """Its number is 1 if the sender's pacer has found the link narrow, or else 0."""
+    PADDING = 10
 
 
 class RpcConnection(asyncio.Protocol):
@@ -84,6 +91,9 @@ class RpcConnection(asyncio.Protocol):
         self._background = Background()
         self._transport: asyncio.Transport | None = None
         self.pacer: Pacer | None = None
+        self.narrow_s = self.wide_s = float("-inf")
+        """When the pacer of either end last found the link to be so."""
+        self._counts = TcpCounts()
         self._pieces: dict[Key, bytearray] = {}
         self._arrived = self._acknowledged = 0
         """Pieces of the other end and of this one, by the data that is being read."""
@@ -96,12 +106,15 @@ class RpcConnection(asyncio.Protocol):
         self.heard_s = monotonic_s()
         self.opened, self.closed = asyncio.Event(), asyncio.Event()
 
-    async def call(self, message: object, timeout_s: float, cancellable: bool = False) -> Any:
+    async def call(
+        self, message: object, timeout_s: float, cancellable: bool = False, urgent: bool = False
+    ) -> Any:
         """Sends a request and returns its answer.
 
         If a `cancellable` call ends with no answer, or its connection does, its handler is cancelled.
+        On a paced connection, an `urgent` one overtakes the others.
         """
-        reply = self._request(_Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message)
+        reply = self._request(_Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message, urgent)
         number = self._number
         timer: asyncio.TimerHandle | asyncio.Task[None]
         if self.pacer and not cancellable:
@@ -140,11 +153,39 @@ class RpcConnection(asyncio.Protocol):
         """Paces both ends from now on."""
         if self.pacer is None:
             self._send(0, _Kind.PACE, None)
-            self.pacer = Pacer(self._send_piece)
+            self.pacer = Pacer(self._send_piece, self.judge, self.has_overflowed)
+
+    def probe(self) -> None:
+        """Has an idle pacer send enough to find the link's width."""
+        if self.pacer and not self.pacer.queued_bytes:
+            self.pacer.add((0, False), _HEADER.pack(PROBE_BYTES, 0, _Kind.PADDING) + bytes(PROBE_BYTES))
+
+    def judge(self, is_narrow: bool) -> None:
+        """Notes the link's width at both ends of a paced connection."""
+        is_news = is_narrow != (self.narrow_s > self.wide_s)
+        if self.pacer and (is_news or monotonic_s() > max(self.narrow_s, self.wide_s) + WIDTH_S):
+            self._note_width(is_narrow)
+            self._queue(is_narrow, _Kind.WIDTH, b"")
+
+    def _note_width(self, is_narrow: bool) -> None:
+        if is_narrow:
+            if self.pacer and self.wide_s >= self.narrow_s:
+                self.pacer.restart()
+            self.narrow_s = monotonic_s()
+        else:
+            self.wide_s = monotonic_s()
+
+    def has_overflowed(self) -> bool:
+        """Whether the link's queue has dropped some of its packets, since this was last asked."""
+        before, self._counts = self._counts, counts_of(self.socket()) or self._counts
+        return self._counts.has_overflowed_since(before)
 
     def is_receiving(self) -> bool:
         """Whether a large frame is arriving just now."""
-        return bool(self._buffer and self._transport) and monotonic_s() - self.heard_s < ARRIVING_S
+        return (
+            bool((self._buffer or self._pieces) and self._transport)
+            and monotonic_s() - self.heard_s < ARRIVING_S
+        )
 
     def socket(self) -> Any:
         """None unless it is open."""
@@ -238,12 +279,14 @@ class RpcConnection(asyncio.Protocol):
 
     def _receive_paced(self, number: int, kind: int, payload: bytearray) -> None:
         if kind == _Kind.PACE and self._may_pace:
-            self.pacer = self.pacer or Pacer(self._send_piece)
+            self.pacer = self.pacer or Pacer(self._send_piece, self.judge, self.has_overflowed)
         elif kind == _Kind.ARRIVED and self.pacer:
             self._acknowledged += number
+        elif kind == _Kind.WIDTH and self.pacer:
+            self._note_width(bool(number))
         elif kind in (_Kind.CALL_PIECE, _Kind.REPLY_PIECE) and self.pacer:
             self._add_piece((number, kind == _Kind.REPLY_PIECE), payload)
-        else:
+        elif kind != _Kind.PADDING or not self.pacer:
             raise msgspec.DecodeError(f"a frame of kind {kind} is not expected")
 
     def _add_piece(self, key: Key, piece: bytearray) -> None:
@@ -275,9 +318,9 @@ class RpcConnection(asyncio.Protocol):
         else:
             self._resolve(number, Unavailable(f"{self._name} gave an answer of another release: {error}"))
 
-    def _request(self, kind: _Kind, message: object) -> "asyncio.Future[Any]":
+    def _request(self, kind: _Kind, message: object, urgent: bool = False) -> "asyncio.Future[Any]":
         self._number += 1
-        self._send(self._number, kind, message)
+        self._send(self._number, kind, message, urgent)
         reply = self._calls[self._number] = asyncio.Future()
         return reply
 
@@ -307,7 +350,7 @@ class RpcConnection(asyncio.Protocol):
             with suppress(Unavailable):
                 self._send(number, _Kind.REFUSAL, str(error))
 
-    def _send(self, number: int, kind: _Kind, message: object) -> None:
+    def _send(self, number: int, kind: _Kind, message: object, urgent: bool = False) -> None:
         transport = self._transport
         if transport is None or transport.is_closing():
             raise Unavailable(f"the connection to {self._name} was lost")
@@ -321,12 +364,15 @@ class RpcConnection(asyncio.Protocol):
             raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
         if pacer:
             is_reply = kind in (_Kind.REPLY, _Kind.REFUSAL)
-            pacer.add((number, is_reply), _HEADER.pack(len(payload), number, kind) + payload)
+            pacer.add((number, is_reply), _HEADER.pack(len(payload), number, kind) + payload, urgent)
         else:
             self._queue(number, kind, payload)
 
     def _send_piece(self, key: Key, piece: bytes | memoryview) -> None:
+        """Each is written by itself. Those that shared a TLS record could only arrive together."""
+        self._flushing = True
         self._queue(key[0], _Kind.REPLY_PIECE if key[1] else _Kind.CALL_PIECE, piece)
+        self._write()
 
     def _queue(self, number: int, kind: _Kind, payload: bytes | memoryview) -> None:
         if not self._flushing:

@@ -1,6 +1,6 @@
 """What the read service needs from the replica process of its node."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
@@ -138,6 +138,9 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class Upstream(Protocol):
+    narrow: Collection[str]
+    """The nodes whose links to this one are so narrow that a block takes long on them."""
+
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
         """For each claim, whether this node and a peer both hold exactly that, after this call began.
 

@@ -47,6 +47,8 @@ ENTRY_BYTES_MAX = 48 << 20
 DECODED_RATIO = 8
 BORROW_S = 2.0
 """How long a peer that answered first stays ahead of this node's own replica."""
+NARROW_PATIENCE_S = 1.5
+"""More time beside a narrow link, which a peer's answer would share with the block that this node awaits."""
 FOLLOW_S = 5.0
 QUIET_S = 0.5
 FLOOR_S = 0.25
@@ -371,16 +373,19 @@ class Coordinator:
         optional = getattr(request, "cached", False)
         sources = self._sources_for(cell, request, turn, optional)
         patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
+        deadline_s = remote.deadline_s(request, is_narrow := self._is_narrow(cell))
+        if is_narrow:
+            patience_s += NARROW_PATIENCE_S
         heavy = isinstance(request, Heavy)
         attempts = [partial(put_watching if heavy else put, source) for source in sources]
         attempts += [partial(await_passed_over)] * (heavy and not optional)
         try:
-            async with asyncio.timeout(request.deadline_s), Background() as background:
+            async with asyncio.timeout(deadline_s), Background() as background:
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
         except (TimeoutError, Unavailable):
             if self._catalog.site.cell(cell).replicas != replicas:  # A move ends the rounds under way.
                 return await self._ask_replicas(cell, request, turn)
-            late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
+            late = Unavailable(f"no majority confirmed cell {cell} in {deadline_s:g} s")
             refusal = next(iter(refusals), late)
             if not optional:
                 breaker.failed(began_s, refusal)
@@ -389,7 +394,7 @@ class Coordinator:
             breaker.succeeded()
         if not isinstance(request, Pulse | Heavy | FetchEvicted | Records | Point | NewestPoints):
             self._pace.note(asked_s, time.monotonic())
-            if source != sources[0]:
+            if source != sources[0] and not is_narrow:
                 self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
@@ -399,7 +404,14 @@ class Coordinator:
         if isinstance(request, Point | NewestPoints):
             return sorted(self._catalog.site.cell(cell).replicas, key=self.quorum.lags)
         first, *others = self._sources(cell, turn)
+        if self._is_narrow(cell):  # The first replica's links carry the blocks.
+            order = self._catalog.site.cell(cell).replicas
+            others.sort(key=lambda each: (self.quorum.lags(each), -order.index(each)))
         return [first, *(each for each in others if not (optional and self.quorum.lags(each)))]
+
+    def _is_narrow(self, cell: str) -> bool:
+        narrow = self._upstream.narrow
+        return bool(narrow) and any(each in narrow for each in self._catalog.site.cell(cell).replicas)
 
     async def _watch(self, source: str, cell: str, answer: "asyncio.Task[Item]") -> Item:
         """Waits for the answer to a heavy request only while its replica shows that it is working."""
@@ -479,9 +491,12 @@ class Coordinator:
 
     async def _join(self, cell: str, window: int | None, detail: bool) -> Entry | None:
         if (rounds := self._rounds.get((cell, window))) is None:
+            turns = asyncio.Lock(), asyncio.Lock()
 
             async def fetch(details: list[bool]) -> list[Entry | None]:
-                return [await self._fetch(cell, window, any(details))] * len(details)
+                """Beside a narrow link they take turns, so that a borrowed block crosses it once."""
+                async with turns[any(details)] if self._is_narrow(cell) else contextlib.nullcontext():
+                    return [await self._fetch(cell, window, any(details))] * len(details)
 
             rounds = self._rounds[cell, window] = Coalescer(fetch, WINDOW_GATHER_S)
         with self.share(cell):

@@ -16,6 +16,8 @@ CELL_GATHER_S, GATHER_S_MAX = 0.0015, 0.045
 """A node with more cells has less processor to spare, so its reads wait this much longer for each."""
 HEDGE_S = 0.02
 TIMEOUT_S = 0.3
+NARROW_GATHER_S, NARROW_SLOWER = 0.1, 6
+"""Among narrow links, rounds are fewer and more patient. Else they would take a quarter of 256 kbit/s."""
 SHUN_S = 2.0
 
 
@@ -33,8 +35,8 @@ class Quorum:
         """When each node last gave no answer where the others did."""
         self._orders: dict[tuple[str, ...], list[str]] = {}
         cells = sum(name in cell.replicas for cell in catalog.site.newest.cells)
-        gather_s = min(GATHER_S + CELL_GATHER_S * max(cells - 1, 0), GATHER_S_MAX)
-        self.rounds: Coalescer[Claim, bool] = Coalescer(self._round, gather_s)
+        self._gather_s = min(GATHER_S + CELL_GATHER_S * max(cells - 1, 0), GATHER_S_MAX)
+        self.rounds: Coalescer[Claim, bool] = Coalescer(self._round, self._gather_s)
         self.confirm = self.rounds.join
         """Whether a majority held exactly what the claim says, after this call."""
 
@@ -50,7 +52,10 @@ class Quorum:
             self._orders.clear()
         site = self._catalog.site
         votes = [_Vote(claim, self._in_order(site.cell(claim.cell).replicas)) for claim in claims]
-        return _Round(votes, self._upstream, self._note_laggards).verdicts
+        narrow = self._upstream.narrow
+        is_narrow = bool(narrow) and all(n == self._name or n in narrow for each in votes for n in each.nodes)
+        self.rounds.gather_s = NARROW_GATHER_S if is_narrow else self._gather_s
+        return _Round(votes, self._upstream, self._note_laggards, NARROW_SLOWER if is_narrow else 1).verdicts
 
     def _in_order(self, replicas: tuple[str, ...]) -> list[str]:
         """The order in which to ask: this node, then those after it, so that all share the work.
@@ -82,8 +87,13 @@ class _Round:
     """One round of votes. It runs on callbacks, as tasks would double its cost."""
 
     def __init__(
-        self, votes: list[_Vote], upstream: Upstream, note_laggards: Callable[[Iterable[str]], None]
+        self,
+        votes: list[_Vote],
+        upstream: Upstream,
+        note_laggards: Callable[[Iterable[str]], None],
+        slower: int,
     ) -> None:
+        self._slower = slower
         self._loop = asyncio.get_running_loop()
         self.verdicts: asyncio.Future[list[bool]] = self._loop.create_future()
         self._votes, self._open = votes, set(votes)
@@ -92,7 +102,7 @@ class _Round:
         self._hedged = False
         self._answered: set[str] = set()
         """A no is an answer too: around each commit, some replica is a moment ahead."""
-        self._timer = self._loop.call_later(HEDGE_S, self._hedge)
+        self._timer = self._loop.call_later(slower * HEDGE_S, self._hedge)
         self._ask(votes)
 
     def _ask(self, votes: list[_Vote]) -> None:
@@ -120,7 +130,7 @@ class _Round:
     def _hedge(self) -> None:
         self._hedged = True
         self._timer.cancel()
-        self._timer = self._loop.call_later(TIMEOUT_S, self._end)
+        self._timer = self._loop.call_later(self._slower * TIMEOUT_S, self._end)
         self._ask([vote for vote in self._votes if vote in self._open])
 
     def _end(self) -> None:

@@ -1,13 +1,12 @@
 """Measures one link, mostly by the kernel's counts, which no busy or paused process distorts."""
 
-import socket
-import struct
 from collections import deque
 from typing import NamedTuple
 
 from vicinal.aio import monotonic_s
 from vicinal.rpc.connection import RpcConnection
 from vicinal.rpc.pacer import Pacer
+from vicinal.rpc.tcp_counts import TcpCounts, counts_of
 from vicinal.schema.vitals import LinkVitals
 
 MEMORY_S = 25
@@ -17,20 +16,6 @@ QUEUE_S = 0.03
 LONG_QUEUE_S = 0.07
 BEST_S = 600
 """For how long the shortest round trip is remembered, whatever becomes of the connection."""
-_TCP_INFO = struct.Struct("=68xI28xI16xQ16xI8xI16xQ32xI")
-"""Of Linux's `struct tcp_info`, from 4.19 on."""
-
-
-class _Counts(NamedTuple):
-    rtt_us: int = 0
-    retransmits: int = 0
-    bytes_acked: int = 0
-    unsent_bytes: int = 0
-    segments: int = 0
-    unread_us: int = 0
-    """For how long the peer's process has left no room."""
-    needless: int = 0
-    """Retransmits of what had arrived."""
 
 
 class _Second(NamedTuple):
@@ -48,29 +33,33 @@ class LinkMeter:
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._kernel_trips_us: deque[int] = deque(maxlen=BEST_S)
         self._connection: RpcConnection | None = None
-        self._counts = _Counts()
+        self._counts = TcpCounts()
         self._heard_s = monotonic_s()
 
     def note_answer(self, asked_s: float) -> None:
         self._heard_s = monotonic_s()
         self._round_trips_s.append(self._heard_s - asked_s)
 
-    def look(self, connection: RpcConnection | None) -> None:
-        """Call it each second, with the connection that carries the heartbeats."""
-        if connection is None or (now := _counts_of(connection)) is None:
+    def look(self, connection: RpcConnection | None, bulk: Pacer | None) -> None:
+        """Call it each second, with the connection that carries the heartbeats.
+
+        The link is full while live messages wait, be it there or in the `bulk` one.
+        """
+        if connection is None or (now := counts_of(connection.socket())) is None:
             self._seconds.append(_Second())
             return
         self._heard_s = max(self._heard_s, connection.heard_s)
-        was = self._counts if connection is self._connection else _Counts()
+        was = self._counts if connection is self._connection else TcpCounts()
         self._connection, self._counts = connection, now
         self._kernel_trips_us.append(now.rtt_us)
         queue_s, carried = (now.rtt_us - min(self._kernel_trips_us)) / 1e6, now.bytes_acked - was.bytes_acked
         is_full = now.unsent_bytes > PACKET_BYTES and queue_s > QUEUE_S
+        paced = int(bulk.bytes_per_s or 0) if bulk and bulk.holds_urgent() else 0
         self._seconds.append(
             _Second(
                 now.segments - was.segments,
                 now.retransmits - was.retransmits - (now.needless - was.needless),
-                carried if is_full and now.unread_us == was.unread_us else 0,
+                carried if is_full and now.unread_us == was.unread_us else paced,
                 queue_s,
             )
         )
@@ -90,14 +79,3 @@ class LinkMeter:
             queued_s=sum(each.queue_s > LONG_QUEUE_S for each in seconds),
             bytes_per_s=sum(full) / len(full) if len(full) > 2 else bulk.bytes_per_s if bulk else None,
         )
-
-
-def _counts_of(connection: RpcConnection) -> _Counts | None:
-    if not (hasattr(socket, "TCP_INFO") and (plain := connection.socket())):
-        return None
-    try:
-        return _Counts(
-            *_TCP_INFO.unpack(plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
-        )
-    except (OSError, struct.error):
-        return None

@@ -53,4 +53,4 @@ class Monitor:
             peers = {each.name for each in node.site.settings.nodes} - node.site.gone - {node.name}
             self._links = {peer: self._links.get(peer) or LinkMeter(peer) for peer in sorted(peers)}
             for peer, meter in self._links.items():
-                meter.look(node.mesh.connection(peer))
+                meter.look(node.mesh.connection(peer), node.mesh.pacer(peer))

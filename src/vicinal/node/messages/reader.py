@@ -127,6 +127,8 @@ class Credentials(Message, frozen=True, tag="Credentials"):
     confirmed: bool
     now_s: float
     clock_agreed: bool
+    narrow: list[str]
+    """The peers whose links are narrow."""
 
 
 Ask = (

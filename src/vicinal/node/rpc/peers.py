@@ -1,14 +1,14 @@
 """This node's connections to the others, over mutual TLS.
 
 It has two to each. The *bulk* one carries backlog, history and models, and is paced. So none of those can
-hold up a heartbeat, a live window or a read's check.
+hold up a heartbeat, a live window or a read's check. On a narrow link a live window's reports and block would
+do so too, so there they go by the bulk connection, ahead of the rest.
 """
 
 import asyncio
 import math
 import socket
 from collections.abc import Callable, Iterable
-from contextlib import nullcontext
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -55,6 +55,11 @@ QUIET_S = 2.0
 PACED_LEVEL = 4
 BACKLOG_S = 1.0
 """Late reports are refused while a bulk connection needs longer than this for what it has been given."""
+SLOW_BLOCK_S, PROBE_S = 0.4, 5.0
+"""A live block that takes longer has the link tested, at most this often."""
+PROBE_AGAIN_S = 120.0
+NARROW_S = 15.0
+"""A link that was found narrow counts as such for at least this long."""
 SITE = ""
 """In place of a cell, for a `SiteRequest`."""
 
@@ -118,12 +123,9 @@ _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
 
 
 def is_bulk(request: AnyRequest, first_live: int) -> bool:
-    """Whether the request or its reply may be large, and no live window waits for it.
-
-    All the messages of one vote take the same connection, on which they stay in order.
-    """
+    """Whether the request or its reply may be large, and no live window waits for it."""
     match request:
-        case Prepare(window, serial) | Commit(window, serial) | Accept(value=Value(window, serial)):
+        case Prepare(window, serial) | Accept(value=Value(window, serial)):
             return window < first_live or serial > 1
         case (Share() as share) | Forward(share):
             return share.newest_window() < first_live
@@ -132,7 +134,7 @@ def is_bulk(request: AnyRequest, first_live: int) -> bool:
     return isinstance(request, AskWindows | AskStubs | AskModel | Fit | AskInheritance | AskPlan)
 
 
-_LARGE = Share, Accept, Forward, Halo
+_LARGE = Share, Accept, Forward, Halo, AskValues
 
 
 def may_compress(site: Site, transport: asyncio.Transport) -> bool:
@@ -143,6 +145,13 @@ def may_compress(site: Site, transport: asyncio.Transport) -> bool:
 class _Lane(NamedTuple):
     peer: str
     bulk: bool = False
+
+
+class _Slot(NamedTuple):
+    peer: str
+    cell: str
+    window: int
+    serial: int
 
 
 class Mesh:
@@ -166,6 +175,11 @@ class Mesh:
         self._connections: dict[_Lane, RpcConnection] = {}
         self._certificates: dict[_Lane, dict[str, Any]] = {}
         self._dialling: dict[_Lane, asyncio.Task[RpcConnection]] = {}
+        self._accepting: dict[_Slot, asyncio.Event] = {}
+        """The blocks that are on their way by a bulk connection. Each is set once its call has ended."""
+        self._probed_s: dict[str, float] = {}
+        self.inbound: Callable[[str], Iterable[RpcConnection]] = lambda _: ()
+        """Gives the connections that a peer has made to this node."""
         self._booked_s: dict[str, float] = {}
         """Until when each peer's link is taken by the late reports that have been let in."""
         self.callers: dict[str, Node] = {}
@@ -184,27 +198,54 @@ class Mesh:
         bulk: bool = False,
     ) -> Any:
         """`bulk` is for a request that does not show it by itself."""
-        sent_s, lane = monotonic_s(), _Lane(peer, bulk or is_bulk(request, self._first_live()))
+        bulk = bulk or is_bulk(request, self._first_live())
+        urgent = not bulk and isinstance(request, _LARGE) and self.is_narrow(peer)
+        call = partial(self._call, _Lane(peer, bulk or urgent), cell, request, timeout_s, cancellable, urgent)
+        if type(request) is Commit:
+            # It must follow its block, but not the blocks behind that: until it comes, the replicas differ.
+            if accepted := self._accepting.get(_Slot(peer, cell, request.window, request.serial)):
+                await accepted.wait()
+        elif type(request) is Accept and (bulk or urgent):
+            slot = _Slot(peer, cell, request.value.window, request.value.serial)
+            accepted = self._accepting[slot] = asyncio.Event()
+            try:
+                return await call()
+            finally:
+                accepted.set()
+                if self._accepting.get(slot) is accepted:
+                    del self._accepting[slot]
+        return await call()
+
+    async def _call(
+        self, lane: _Lane, cell: str, request: AnyRequest, timeout_s: float, cancellable: bool, urgent: bool
+    ) -> Any:
+        sent_s, peer = monotonic_s(), lane.peer
         if (connection := self._open(lane)) is None:
             try:
                 async with asyncio.timeout(timeout_s):
                     connection = await outcome(self._begin_dial(lane))
             except TimeoutError:
                 raise Unavailable(f"cannot reach {peer}") from None
+        doubt = None
+        if type(request) is Accept and not lane.bulk:
+            doubt = asyncio.get_running_loop().call_later(SLOW_BLOCK_S, self._probe, peer, connection)
         try:
             self._pace(lane, connection)
-            beside = None if lane.bulk or not isinstance(request, _LARGE) else self.pacer(peer)
-            with beside.giving_way() if beside else nullcontext():
-                reply = await connection.call(self._addressed(cell, request), timeout_s, cancellable)
+            reply = await connection.call(self._addressed(cell, request), timeout_s, cancellable, urgent)
         except Unavailable:
             # After a partition, TCP's backoff would keep the old connection idle for minutes.
             if connection.heard_s < sent_s and monotonic_s() - connection.heard_s > CONNECT_S:
                 connection.close()
             raise
+        finally:
+            if doubt:
+                doubt.cancel()
         if type(request) is Hello and not self._open(_Lane(peer, True)):
             self._begin_dial(
                 _Lane(peer, True)
             )  # It is first needed after a break, when handshakes are slowest.
+        elif type(request) is Hello:
+            self._probe_again(peer)
         return reply
 
     def ask_now(self, peer: str, request: AnyRequest) -> "asyncio.Future[Any] | None":
@@ -234,10 +275,49 @@ class Mesh:
         """The last one that was made for all but bulk."""
         return self._connections.get(_Lane(peer))
 
+    def bulk_connection(self, peer: str) -> RpcConnection | None:
+        """None unless it is open."""
+        bulk = self._connections.get(_Lane(peer, True))
+        return bulk if bulk and not bulk.closed.is_set() else None
+
     def pacer(self, peer: str) -> Pacer | None:
         """That of the bulk connection, while it is open and paced."""
-        bulk = self._connections.get(_Lane(peer, True))
-        return bulk.pacer if bulk and not bulk.closed.is_set() else None
+        return bulk.pacer if (bulk := self.bulk_connection(peer)) else None
+
+    def is_narrow(self, peer: str) -> bool:
+        """By the last transfer that showed it, either way. That needs a paced connection of this node's."""
+        if not ((ours := self.bulk_connection(peer)) and ours.pacer):
+            return False
+        connections = ours, *self.inbound(peer)
+        narrow_s, wide_s = (
+            max(each.narrow_s for each in connections),
+            max(each.wide_s for each in connections),
+        )
+        return narrow_s > min(wide_s, monotonic_s() - NARROW_S)
+
+    def narrow_peers(self) -> list[str]:
+        return [lane.peer for lane in self._connections if lane.bulk and self.is_narrow(lane.peer)]
+
+    def _probe(self, peer: str, quick: RpcConnection) -> None:
+        """Finds out whether the link is what holds up a block."""
+        if not (bulk := self.bulk_connection(peer)):
+            return
+        if quick.has_overflowed():
+            bulk.judge(is_narrow=True)
+        elif monotonic_s() > self._probed_s.get(peer, -math.inf) + PROBE_S:
+            self._probed_s[peer] = monotonic_s()
+            bulk.probe()
+
+    def _probe_again(self, peer: str) -> None:
+        """A narrow link that carries no blocks would otherwise stay so for ever."""
+        bulk, since_s = self.bulk_connection(peer), monotonic_s() - PROBE_AGAIN_S
+        if (
+            bulk
+            and max(bulk.narrow_s, self._probed_s.get(peer, -math.inf)) < since_s
+            and self.is_narrow(peer)
+        ):
+            self._probed_s[peer] = monotonic_s()
+            bulk.probe()
 
     def _pace(self, lane: _Lane, connection: RpcConnection) -> None:
         if lane.bulk and self._site.level >= PACED_LEVEL:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from itertools import accumulate
@@ -48,7 +48,7 @@ PAGE_SPANS = 32
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
 SWEEP_S = 10.0
-ARRIVING_S = 2.0
+ARRIVING_S = 6.0
 RETRY_S = 0.25
 Pages = AsyncIterator[list[Value]]
 
@@ -74,6 +74,7 @@ class AntiEntropy:
         self._wanted: dict[str, Signal] = defaultdict(Signal)
         self._published: dict[str, int] = {}
         self._pages: dict[str, int] = {}
+        self._fetching: dict[str, Counter[int]] = defaultdict(Counter)
         self._sweep_wanted = Signal()
         self.fetched = 0
         self.to_fetch = 0
@@ -266,22 +267,28 @@ class AntiEntropy:
     async def _newer(self, peer: str, first: int, end: int, urgent: bool) -> Pages:
         state = self._state
         theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
-        if end > self._recent():
-            await self._await_arrivals()
-        ours = await state.read(state.store.serials(first, end))
-        wanted = sorted(
-            (window for window in theirs if theirs[window] > ours.get(window, state.void_serials(window))),
-            reverse=True,
-        )
+        until_s = monotonic_s() + (ARRIVING_S if end > self._recent() else 0)
+        while True:
+            ours = await state.read(state.store.serials(first, end))
+            wanted = [
+                window for window in theirs if theirs[window] > ours.get(window, state.void_serials(window))
+            ]
+            if not wanted or not self._is_on_its_way(wanted, until_s):
+                break
+            await state.changed.wait(RETRY_S)
+        wanted.sort(reverse=True)
         while wanted:
             yield (page := await self._fetch(peer, wanted, urgent))
             del wanted[: len(page)]
 
-    async def _await_arrivals(self) -> None:
-        """On a narrow link, the newest block that it lacks is most likely the one that is on its way."""
-        until_s = monotonic_s() + ARRIVING_S
-        while monotonic_s() < until_s and any(map(self._peers.traffic.is_arriving, self._config.peers)):
-            await asyncio.sleep(RETRY_S)
+    def _is_on_its_way(self, windows: list[int], until_s: float) -> bool:
+        """On a narrow link, whether one of these is being fetched, or until then may be arriving."""
+        traffic, heard = self._peers.traffic, self._peers.heard()
+        if any(map(traffic.is_slowed, heard)) and any(
+            not self._fetching[peer].keys().isdisjoint(windows) for peer in heard
+        ):
+            return True
+        return monotonic_s() < until_s and any(map(traffic.is_arriving, heard))
 
     async def _fetch(self, peer: str, wanted: list[int], urgent: bool) -> list[Value]:
         """The values of the first few of these windows."""
@@ -289,9 +296,11 @@ class AntiEntropy:
             await self._give_way()
         asked_s, pages = monotonic_s(), self._pages.get(peer, 1)
         asked = AskValues(wanted[: pages * PAGE_WINDOWS], pages)
+        self._fetching[peer].update(asked.windows)
         try:
             return (await self._peers.ask(peer, asked, Values, PAGE_TIMEOUT_S)).values
         finally:
+            self._fetching[peer] -= Counter(asked.windows)
             quick = monotonic_s() - asked_s < PAGES_S
             if not urgent:
                 self._pages[peer] = min(pages + 1, PAGES_MAX) if quick else max(pages // 2, 1)

@@ -33,6 +33,7 @@ FRESH_S = 60
 """Readings that are only this late still count in the alerts' verdicts, so they go before any backlog."""
 STREAMING_S, LULL_S = 120.0, 6.0
 """While a backlog fills a link with no such lull, older windows gather so long. Each revision crosses it."""
+OVERDUE_S = STREAMING_S + 30
 RECENT_WINDOWS = 6
 """Missed windows among so many are filled in without that pause, and before any other late work."""
 WAITING_REPORTS_MAX = 600_000
@@ -263,9 +264,9 @@ class Backfill:
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
         """Behind a busy peer, only those that it has twice been found not to be getting to."""
-        if any(map(self._peers.traffic.is_full, self._peers.ahead(self._able(), patient=True))):
-            return []  # Our reports, or its blocks, are still on their way.
-        ahead = self._peers.ahead(self._able()) if windows else {}
+        if is_full := self._is_behind_a_full_link():
+            windows = list(filter(self._is_overdue, windows))
+        ahead = self._peers.ahead(self._able(), patient=is_full) if windows else {}
         if not (busy := [peer for peer, heartbeat in ahead.items() if heartbeat.busy]):
             self._unclaimed = {}
             return windows
@@ -278,12 +279,21 @@ class Backfill:
         before, self._unclaimed = self._unclaimed, {w: ours[w] for w in windows if theirs[w] < ours[w]}
         return [window for window in self._unclaimed if theirs[window] < before.get(window, -1)]
 
+    def _is_behind_a_full_link(self) -> bool:
+        """Whether our reports, or the blocks of a peer that is ahead, are still on their way."""
+        return any(map(self._peers.traffic.is_full, self._peers.ahead(self._able(), patient=True)))
+
+    def _is_overdue(self, window: int) -> bool:
+        """A narrow link may always be full, and the peer may lack these reports."""
+        waiting = self._state.waiting.get(window)
+        return waiting is not None and monotonic_s() - waiting.since_s > OVERDUE_S
+
     async def _advance(self, window: int, on_built: Callable[[], Awaitable[None]] | None = None) -> None:
         async def stands() -> bool:
             self._built_s = monotonic_s()
             if on_built:
                 await on_built()
-            return True
+            return not self._is_behind_a_full_link() or self._is_overdue(window)
 
         gap = window in self._gaps
         try:

@@ -197,10 +197,10 @@ class LiveScheduler:
     def _ahead(self, window: int) -> dict[str, Heartbeat]:
         """Once a window is late, a slow heartbeat is more likely to be from overload than from a death.
 
-        So it is on a full link.
+        So it is on a full or narrow link.
         """
-        is_full = any(map(self._peers.traffic.is_full, self._config.peers))
-        return self._peers.ahead(self._able(), patient=is_full or self._gatherer.age_s(window) > BEHIND_S)
+        is_slowed = any(map(self._peers.traffic.is_slowed, self._config.peers))
+        return self._peers.ahead(self._able(), patient=is_slowed or self._gatherer.age_s(window) > BEHIND_S)
 
     async def _follow_earlier(self, window: int, until_s: float) -> None:
         """Waits for the live windows before this one to be decided."""
@@ -228,7 +228,7 @@ class LiveScheduler:
         if not gathered or self._gatherer.age_s(window) >= TAKE_OVER_S:
             return False
         traffic = self._peers.traffic
-        is_slowed = any(traffic.is_arriving(peer) or traffic.is_full(peer) for peer in ahead)
+        is_slowed = any(traffic.is_arriving(peer) or traffic.is_slowed(peer) for peer in ahead)
         if is_slowed and self._gatherer.age_s(window) < ARRIVING_S:
             return True
         ready = any(gathered) or not self._gatherer.arrivals.missing(window)

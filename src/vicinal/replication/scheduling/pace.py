@@ -12,6 +12,8 @@ from vicinal.replication.peers import Peers
 log = logging.getLogger(__name__)
 SYNCS, ROUND_TRIPS = 4, 3
 """On the way from a report to its published window."""
+LOADED_TRIP_S = 0.5
+"""What a replica with only narrow links tells its peers, since publishing would slow its round trips."""
 HICCUP_S = 0.4
 """A write in progress counts only for as long as it has lasted beyond this."""
 SLOW_RATIO, SLOW_MARGIN_S = 2.5, 0.5
@@ -58,6 +60,9 @@ class Pace:
             self._slow_since_s = self._slow_since_s if self.slow else now_s
             self._slow_until_s = now_s + min(now_s - self._slow_since_s, MEMORY_S)
         self.slow = now_s <= self._slow_until_s
+        heard = self._peers.heard()
+        if heard and all(map(self._peers.traffic.is_slowed, heard)):
+            return ours_s | {"network": max(ours_s["network"], ROUND_TRIPS * LOADED_TRIP_S)}
         return ours_s
 
     def slow_part(self) -> str:
