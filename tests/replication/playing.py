@@ -31,7 +31,7 @@ def play(story, seed=0):
             host.boot()
         await asyncio.sleep(10)
         await story(world, *world.hosts.values())
-        assert world.judge.violations == []
+        assert world.judge.violations == [], world.judge.violations
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         runner.run(main())
