@@ -18,6 +18,7 @@ COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
 """Their tests wait for nothing but a core."""
 WAITING = [Path(__file__).parent / "gateway" / f"test_{name}.py" for name in ("service", "inputs")]
 """They run a gateway on the real clock with windows of a second, so they are scheduled as live tests are."""
+SLOW = Path(__file__).with_name("slow.txt")
 LIVE_LOCK, CORES_LOCK, QUEUE_LOCK = Path(__file__), Path(__file__).parent, COMPUTING[0]
 """Any three paths serve. The last keeps other tests from passing one that waits for the cores."""
 
@@ -31,8 +32,8 @@ settings.load_profile("ci")
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
-    """One more than the cores that we may use, since live tests mostly wait. Of many cores, half."""
-    return min(CORES + 1, max(FEW_CORES, CORES // 2), WORKERS_MAX)
+    """One more than the cores that we may use, since live tests mostly wait. Of many cores, five in eight."""
+    return min(CORES + 1, max(FEW_CORES, CORES * 5 // 8), WORKERS_MAX)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -52,7 +53,10 @@ def in_real_time(item):
 def pytest_collection_modifyitems(items):
     """Tests that run in real time go first, so that no worker is left with one at the end."""
     items.sort(key=lambda item: not in_real_time(item))
+    slow = set(SLOW.read_text(encoding="utf-8").splitlines())
     for item in items:
+        if item.nodeid.partition("[")[0] in slow or item.get_closest_marker("loaded"):
+            item.add_marker(pytest.mark.slow)
         if CORES < FEW_CORES and item.get_closest_marker("loaded"):
             item.add_marker(pytest.mark.xdist_group("loaded"))
 
