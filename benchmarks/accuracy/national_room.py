@@ -2,8 +2,8 @@
 
 python -m benchmarks.accuracy.national_room [--seed 7730000] [--devices 3000 12000]
 
-The *usable* room is what the narrowest stated source adds to a district's mean if it stands on the silent
-sensor that has been overdue longest. No live sensor could show it. Inverse squared distance works on the
+The *usable* room is what the narrowest stated source adds to a district's mean if it stands on a silent
+sensor that is overdue. No live sensor could show it. Inverse squared distance works on the
 changes since each sensor was heard, and gets its best half-width for a sensor, with hindsight.
 """
 
@@ -20,7 +20,6 @@ from benchmarks.accuracy.tape import KEPT_CONFIDENCE, play
 from vicinal.core.bounds.events import strength
 from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.timing import Timing
-from vicinal.estimator.plume.room import RISE_S
 from vicinal.estimator.plume.unseen import SLOW
 from vicinal.recording.source import Source, window_range
 from vicinal.replay.scoreboard import interval_score
@@ -44,9 +43,8 @@ def by_district(source: Source, timing: Timing) -> np.ndarray:
         around = (weight * truth[heard][near]).sum(axis=1) / weight.sum(axis=1)
         error = np.bincount(district, np.where(heard, 0, truth - around - offset))
         offset = np.where(heard, truth - around, offset)
-        grown = np.zeros(len(size))
-        np.maximum.at(grown, district, ((silent_s - SLOW * pause_s) / RISE_S).clip(0, 1))
-        room = strength(DEFAULT_KINDS[Kind.PM25]) * grown
+        overdue = np.bincount(district, silent_s > SLOW * pause_s) > 0
+        room = np.where(overdue, strength(DEFAULT_KINDS[Kind.PM25]), 0)
         found.append(np.array([room, error, np.sqrt(np.bincount(district, ~heard))]) / size)
     return np.stack(found, axis=1)
 
