@@ -24,12 +24,12 @@ QUICK = {"average_s": 30, "duration_s": 20, "clear_s": 30}
 RULES = Rule("smoke", "pm25", 55.5, **QUICK), Rule("air", "pm25", 55.5, places=PLACES.ids, **QUICK)
 
 
-def replayed(layout, width_m=250):
+def replayed(layout, width_m=250, offsets=0, peak=70):
     """Smoke that comes and goes around the school, and leaves its district's average under."""
     away_m = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]) * METRES_PER_DEGREE
     course = np.interp(np.arange(500), [60, 160, 260, 360], [0, 1, 1, 0])
-    air = 10 + 70 * np.outer(np.exp(-0.5 * (away_m / width_m) ** 2), course)
-    air += np.random.default_rng(0).normal(size=air.shape)
+    air = 10 + peak * np.outer(np.exp(-0.5 * (away_m / width_m) ** 2), course)
+    air += np.random.default_rng(0).normal(size=air.shape) + np.reshape(offsets, (-1, 1))
     places = located(PLACES, layout.city)
     return Replay(Memory(layout.city, air.astype(np.float32), []), TIMING, rules=RULES, places=places)
 
@@ -49,9 +49,37 @@ def test_a_places_alert_clears_in_a_network_too_small_to_rule_out_hot_spots():
     assert [step.event for step in alert.steps[-2:]] == [Event.OPENED, Event.CLEARED]
 
 
-def test_a_places_verdict_is_not_under_while_its_bound_is_not_and_its_alert_then_ends_with_no_all_clear():
-    layout = town(6, 1, kind=Kind.PM25, block_m=150)
-    blocks = [each.block for each in replayed(layout, width_m=500)]
+def endings(layout, offsets):
+    """The last step of each alert at a place, and the last verdict at the school."""
+    published = replayed(layout, 500, offsets)
+    states = [decode(codec.decode_summary(each.summary).alerts) for each in published]
+    records = (link.record for state in states for link in state.records if link.record.terms.place)
+    verdicts = Verdicts(states[-1], states[-1].index, None)
+    [series] = (at for at, (terms, _) in enumerate(verdicts.keys) if terms.place == "school:1")
+    return [each.steps[-1].event for each in records if each.opening], verdicts.verdict(series)
+
+
+@pytest.mark.parametrize(("side", "too_high"), [(6, 0), (7, 55), (7, 80), (11, 55), (14, 55)])
+def test_a_place_in_a_small_network_gets_its_all_clear_though_a_far_sensor_reads_high(side, too_high):
+    layout = town(side, 1, kind=Kind.PM25, block_m=900 // side)
+    furthest = (layout.city.lat - layout.city.lon).argmax()
+    assert endings(layout, too_high * (np.arange(layout.owned) == furthest)) == (
+        [Event.CLEARED],
+        Verdict.UNDER,
+    )
+
+
+@pytest.mark.parametrize("too_high", [55, 80])
+def test_a_place_gets_no_all_clear_while_its_nearest_sensor_reads_high(too_high):
+    layout = town(7, 1, kind=Kind.PM25, block_m=900 // 7)
+    nearest = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]).argmin()
+    ended, verdict = endings(layout, too_high * (np.arange(layout.owned) == nearest))
+    assert Event.CLEARED not in ended and verdict != Verdict.UNDER
+
+
+def test_among_too_few_sensors_a_places_verdict_is_undecided_and_its_alert_ends_with_no_all_clear():
+    layout = town(4, 1, kind=Kind.PM25, block_m=225)
+    blocks = [each.block for each in replayed(layout, width_m=2000, peak=100)]
     states = [decode(codec.decode_summary(codec.encode_summary(each.summary)).alerts) for each in blocks]
     assert all(place_values(layout, each.places, 0.95).hi[0] > 55.5 for each in blocks[:6] + blocks[-6:])
     for verdicts in (Verdicts(state, state.index, None) for state in (states[5], states[-1])):

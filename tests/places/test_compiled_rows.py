@@ -14,7 +14,7 @@ from vicinal.core.bounds.spread import NORMAL_CURVE
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.sensors.places import geocentric_m
 from vicinal.places.compiled_rows import CompiledField
-from vicinal.places.interpolator import Interpolator, rows_in
+from vicinal.places.interpolator import Interpolator, Purpose, rows_in
 from vicinal.places.kriging import VARIOGRAMS, Neighbourhoods
 from vicinal.places.tree import Tree
 
@@ -82,7 +82,10 @@ def test_rows_are_those_of_numpy(kind, side):
     for _ in range(8):
         (field,) = interpolator.fields(troubled(layout, random))
         xyz_m = geocentric_m(*random.uniform(-500, 300 * side + 200, (2, 400)) / METRES_PER_DEGREE)
-        ours, theirs = CompiledField(field).rows(xyz_m), rows_in(field, field.network.around(xyz_m), False)
+        ours, theirs = (
+            CompiledField(field).rows(xyz_m),
+            rows_in(field, field.network.around(xyz_m), Purpose.RESULT),
+        )
         assert ours.shape.tolist() == list(range(400)) != theirs.shape.tolist()
         for name in "reason", "mean", "sd":
             assert np.array_equal(getattr(ours, name), getattr(theirs, name), equal_nan=True)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.spatial import KDTree
 
 from tests.estimator.towns import METRES_PER_DEGREE, hole, town, weather
 from tests.places.hearing import heard
@@ -12,7 +13,7 @@ from vicinal.core.bounds.spread import NORMAL_CURVE
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.sensors.places import geocentric_m
 from vicinal.core.settings.layout import Layout
-from vicinal.places.interpolator import Interpolator
+from vicinal.places.interpolator import Interpolator, Purpose
 from vicinal.results.block import APART, NO_SUSPECTS, Suspects
 from vicinal.results.table import ResultStatus, place_values
 
@@ -20,10 +21,10 @@ TOWN = town(kind=Kind.PM25)
 VALUES = weather(TOWN, 1)[0]
 
 
-def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS, shown_only=False):
+def at(layout, rows, xy_m, confidence=0.95, interpolator=None, suspects=NO_SUSPECTS, purpose=Purpose.RESULT):
     interpolator = interpolator or Interpolator(layout)
     spots = interpolator.spots(geocentric_m(*np.array(xy_m).T[::-1] / METRES_PER_DEGREE))
-    found = interpolator.rows(interpolator.fields(rows, suspects), spots, shown_only)
+    found = interpolator.rows(interpolator.fields(rows, suspects), spots, purpose)
     return place_values(layout, found, confidence, likely=True)
 
 
@@ -69,6 +70,17 @@ def test_in_a_hole_a_spot_has_its_neighbours_room_but_its_likely_range_does_not(
     assert found.likely_hi[1] == found.hi[1]
 
 
+@pytest.mark.parametrize(("away_m", "has_room"), [(30, True), (450, True), (550, False)])
+def test_a_spot_has_the_whole_room_of_its_nearest_sensor_within_three_widths_of_a_source(away_m, has_room):
+    layout = town(6, 1, kind=Kind.PM25, block_m=1500)
+    sensors_m = np.column_stack([layout.city.lon, layout.city.lat]) * METRES_PER_DEGREE
+    rows, alone = heard(weather(layout, 1)[0]), KDTree(sensors_m).query(sensors_m, [2])[0].argmax()
+    rows.count[alone], rows.sd[alone] = 0, 1
+    rows = replace(rows, curves=NORMAL_CURVE[None] + [[0], [300]], likely_curves=NORMAL_CURVE[None])
+    found = at(layout, rows, [sensors_m[alone] + (away_m, 0)])
+    assert (found.hi - found.mean > 300) == has_room
+
+
 def test_a_spot_has_the_same_result_whatever_else_was_asked_for():
     spots_m, interpolator = np.random.default_rng(0).uniform(0, 3000, (40, 2)), Interpolator(TOWN)
     at(TOWN, heard(VALUES + 1), spots_m, interpolator=interpolator)
@@ -94,7 +106,7 @@ def few_thermometers():
 def test_a_few_sensors_that_happen_to_agree_do_not_vouch_for_every_spot_but_many_do():
     few, many = few_thermometers(), town(kind=Kind.TEMPERATURE)
     values = 20 + np.random.default_rng(0).normal(0, 0.1, many.owned)
-    among_few = at(few, heard(values[:40]), [(1500, 1500)], shown_only=True)
+    among_few = at(few, heard(values[:40]), [(1500, 1500)], purpose=Purpose.VERDICT)
     among_many = at(many, heard(values), [(1500, 1500)])
     assert 18 < among_few.lo < 19 and 21 < among_few.hi < 22
     assert among_many.hi - among_many.lo < 0.6
@@ -109,34 +121,54 @@ def test_among_few_sensors_a_bound_reaches_past_a_sunlit_neighbour_on_that_side_
     assert found.lo > 15
 
 
-def beside_suspects(*read, shown_only=True):
+def beside_suspects(*read, purpose=Purpose.VERDICT):
     layout, count = few_thermometers(), len(read)
     rows = heard(20 + np.random.default_rng(0).normal(0, 0.1, 40))
     rows.count[:count], rows.sd[:count] = 0, 0.1
     suspects = Suspects(
         np.arange(count), np.full(count, APART[0]), np.zeros(count, int), np.array(read), rows.mean[:count]
     )
-    return at(layout, rows, [(2000, 1500)], suspects=suspects, shown_only=shown_only)
+    return at(layout, rows, [(2000, 1500)], suspects=suspects, purpose=purpose)
 
 
 def test_among_few_sensors_every_spot_may_be_like_one_that_is_suspect_for_its_warmth():
-    found = beside_suspects(26.0)
-    assert found.lo > 18 and 26 < found.hi < 30
+    found = beside_suspects(26.0, purpose=Purpose.RESULT)
+    assert found.lo > 18 and 26 < found.likely_hi < 30 and found.hi >= found.likely_hi
+
+
+def test_a_verdict_passes_over_one_warm_sensor_of_forty_but_not_over_two():
+    assert beside_suspects(26.0).hi < 22
+    assert beside_suspects(26.0, 27.0).hi > 26
+
+
+@pytest.mark.parametrize("sensors", [12, 20, 40, 100])
+def test_a_spot_is_hotter_than_its_verdict_allows_no_more_often_than_the_confidence_says(sensors):
+    """Each share of hot spots is about the worst for some size of network. The others agree closely."""
+    whole, random = town(kind=Kind.PM25), np.random.default_rng(sensors)
+    layout = Layout(whole.city.take(np.arange(sensors) * whole.owned // sensors), sensors)
+    interpolator, spots_m = Interpolator(layout), random.uniform(500, 2500, (50, 2))
+    for share in 0.02, 0.04, 0.08:
+        over = []
+        for _ in range(40):
+            air = random.normal(15, 0.5, sensors + 50) + 50 * (random.random(sensors + 50) < share)
+            found = at(layout, heard(air[50:]), spots_m, 0.95, interpolator, purpose=Purpose.VERDICT)
+            over.append((air[:50] > 55.5) & (found.hi < 55.5))
+        assert np.mean(over) < 0.05
 
 
 @pytest.mark.parametrize("read", [(60.0,), (60.0, 50.0), (14.0,), (14.0, -40.0), (14.0, -40.0, 60.0)])
 def test_a_few_sensors_that_read_too_little_or_far_too_much_widen_no_spot(read):
     found = beside_suspects(*read)
     assert found.lo > 18 and found.hi < 22
-    published = beside_suspects(*read, shown_only=False)
+    published = beside_suspects(*read, purpose=Purpose.RESULT)
     assert published.lo > 18 and published.hi < 28
 
 
 @pytest.mark.parametrize(("read", "least", "most"), [(20.0, 26, 28), (24.0, 28, 30)])
 def test_among_few_sensors_a_spot_may_be_hotter_than_any_of_theirs(read, least, most):
-    found, plain = (beside_suspects(read, shown_only=each) for each in (False, True))
+    found, plain = (beside_suspects(read, purpose=each) for each in (Purpose.RESULT, Purpose.VERDICT))
     assert plain.hi < least < found.hi < most
-    np.testing.assert_allclose([found.lo, found.likely_hi], [plain.lo, plain.likely_hi], atol=0.6)
+    assert found.lo == pytest.approx(plain.lo, abs=0.6) and found.likely_hi < max(read + 1.5, 22)
 
 
 def test_a_plume_gives_no_room_to_spots_far_from_it():

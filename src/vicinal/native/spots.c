@@ -121,7 +121,7 @@ static PyObject *kriging_weights(PyObject *module, PyObject *const *args, Py_ssi
 
 /* The figures of `places.compiled_rows.Figures`, in its order. */
 typedef struct {
-    double pooled, unit, reach, room_max, own_width, spacing_in_sources, low, high, is_root;
+    double pooled, unit, reach, room_max, own_width, source_reach, low, high, is_root;
     double half[2], unlike_room, stretch;
     double resolution, step, steps, negligible, mean_steps, knee, stretched;
 } Figures;
@@ -175,18 +175,20 @@ static Kriged krige(const Field *field, const Around *around) {
         sizes += fabsf(weights[i]);
     }
     Kriged kriged = {.mean = mean};
-    double chief = 0;
+    double chief = 0, whole = field->passing[around->sensor[0]];
     for (int i = 0; i < around->count; i++) {
         float weight = fabsf(weights[i]) / sizes, apart = field->values[around->sensor[i]] - mean;
         double term = weight * field->passing[around->sensor[i]];
         scatter += apart * apart * weight;
         kriged.passed += term;
+        if (i == 0) term = whole;
         if (i < field->figures->stretched) {
             double from_mean = field->values[around->sensor[i]] - kriged.mean;
             kriged.apart[from_mean > 0] = fmax(kriged.apart[from_mean > 0], fabs(from_mean));
         }
         if (term > chief) chief = term, kriged.source = field->shape[around->sensor[i]];
     }
+    kriged.passed = fmax(kriged.passed, whole);
     const Figures *figures = field->figures;
     kriged.sd = fmaxf((float)figures->unit * sqrtf(variance * (scatter + (float)figures->pooled)), figures->resolution);
     return kriged;
@@ -226,14 +228,14 @@ static void fill_row(const Field *field, Kriged kriged, double nearest, float *m
 
     double lean = stepped(figures, rooted ? kriged.sd * (0.4 / figures->knee) / base : 0);
     double least = figures->room_max ? stepped(figures, figures->room_max / kriged.sd) / figures->room_max : 0;
-    double passed = kriged.passed / *sd, share = (int)clipped(4 - nearest * figures->spacing_in_sources, 0, 2) / 2.0;
+    double passed = kriged.passed / *sd;
     if (passed > figures->negligible * figures->own_width)
         passed = stepped(figures, passed) / fmax(field->curve_widths[kriged.source], 1e-9);
     else
         passed = 0;
     const float *outer = field->curves + CURVE * kriged.source, *inner = field->likely_curves + CURVE * kriged.source;
     for (int knot = 0; knot < CURVE; knot++) {
-        double theirs[] = {inner[knot] + (outer[knot] - inner[knot]) * share, inner[knot]};
+        double theirs[] = {nearest <= figures->source_reach ? outer[knot] : inner[knot], inner[knot]};
         double usual = field->quantiles[knot] * shares[knot / KNOTS];
         for (int range = 0; range < 2; range++) {
             double quantile = clipped(least * field->rooms[CURVE * range + knot], usual, INFINITY);

@@ -25,7 +25,8 @@ class Figures(NamedTuple):
     reach: float
     room_max: float
     own_width: float
-    spacing_in_sources: float
+    source_reach: float
+    """In spacings."""
     low: float
     high: float
     is_root: float
@@ -53,7 +54,7 @@ class CompiledField:
     def rows(self, xyz_m: Floats) -> SensorRows:
         network, count = self._field.network, len(xyz_m)
         if not (native.compiled and self._arrays):
-            return rows_in(self._field, network.around(xyz_m), shown_only=False)
+            return rows_in(self._field, network.around(xyz_m), interpolator.Purpose.RESULT)
         spots, rows = xyz_m / network.spacing_m, SensorRows.unknown(count, Reason.KNOWN)
         bound, likely = np.zeros((2, count, 2, KNOTS), np.float32)
         filled = rows.mean, rows.sd, rows.reason, bound, likely
@@ -70,7 +71,7 @@ def _arrays_of(field: Field, surface: Surface) -> list[Floats]:
         surface.reach,
         room_max=float(room.max()),
         own_width=float(widths_of(surface.quantiles)),
-        spacing_in_sources=field.network.spacing_m / spec.source_width_m,
+        source_reach=interpolator.SOURCE_REACH * spec.source_width_m / field.network.spacing_m,
         low=spec.low,
         high=spec.high,
         is_root=spec.transform == "root",

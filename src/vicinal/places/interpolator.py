@@ -1,14 +1,16 @@
 """Result rows for spots, from a block's sensor rows.
 
 A silent neighbour counts at its estimate, and passes on its bound by its weight. That adds, in quadrature, to
-what the spot has of its own. Its room for an unseen source passes on only as far as such a source reaches.
+what the spot has of its own. A source may stand on the spot, so the nearest one passes on all of it. The
+room for an unseen source passes on only as far as such a source reaches.
 """
 
 from dataclasses import dataclass, replace
+from enum import Enum, auto
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import Reason
 from vicinal.core.bounds.events import strength
 from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
@@ -28,12 +30,24 @@ STEP, STEPS = 1.2, 64
 """What shapes a curve is rounded up to a power of the first, so that rows share curves."""
 NEGLIGIBLE = 0.1
 """A neighbours' share of the bound that is so small beside the spot's own is left out."""
+SOURCE_REACH = 3
+"""In widths of a source."""
 MEAN_STEPS = 32
 """A mean is kept to at least this many steps in its deviation. More digits would double its storage."""
 SIDES = np.array([[-1.0], [1.0]])
 
 Spots = dict[int, Neighbourhoods]
 """By the code of the kind."""
+
+
+class Purpose(Enum):
+    """What rows are for, which decides their room for hot spots."""
+
+    RESULT = auto()
+    VERDICT = auto()
+    """They are `Lenient` at the confidences where there are enough sensors for that."""
+    ENDING = auto()
+    """They are so at all, and have no `unsampled` room. Such room lasts, so with it no alert could end."""
 
 
 @dataclass(frozen=True)
@@ -78,13 +92,9 @@ class Interpolator:
             fields.append(Field(spec, network, sensors, surface))
         return fields
 
-    def rows(self, fields: list[Field], spots: Spots, shown_only: bool = False) -> SensorRows:
-        """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on.
-
-        With `shown_only`, they have no room for hot spots that no sensor shows. That room lasts, so without
-        such rows no alert at a place of a small network could ever end.
-        """
-        return self.joined([rows_in(field, spots[field.spec.code], shown_only) for field in fields])
+    def rows(self, fields: list[Field], spots: Spots, purpose: Purpose = Purpose.RESULT) -> SensorRows:
+        """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on."""
+        return self.joined([rows_in(field, spots[field.spec.code], purpose) for field in fields])
 
     def joined(self, by_channel: list[SensorRows]) -> SensorRows:
         """The rows of all fields, and then those of the derived kinds."""
@@ -106,7 +116,7 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
-def rows_in(field: Field, spots: Neighbourhoods, shown_only: bool) -> SensorRows:
+def rows_in(field: Field, spots: Neighbourhoods, purpose: Purpose) -> SensorRows:
     """`native/spots.c` has a twin of this."""
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
     # Where the nearest sensor is unknown, the spot is so for the same reason.
@@ -115,12 +125,18 @@ def rows_in(field: Field, spots: Neighbourhoods, shown_only: bool) -> SensorRows
     np.copyto(rows.reason, reason, where=(reason != Reason.KNOWN.value) & (reason != Reason.NEVER_SEEN.value))
     if surface is None:
         return rows
+    room = with_unseen_hot_spots(spec, surface)
+    if purpose != Purpose.RESULT:
+        quantiles, lesser, vouched = surface.lenient
+        lenient = vouched | (purpose == Purpose.ENDING)
+        surface = replace(surface, quantiles=np.where(lenient, quantiles, surface.quantiles))
+        room = np.where(lenient, lesser, room)
     (kriged, sd), scale = surface.at(spots), scale_of(spec)
     if not len(at := np.flatnonzero(spots.nearest <= surface.reach)):
         return rows
     scaled, sd = kriged.mean[at].astype(np.float64), sd[at].clip(RESOLUTION)
     slope, skew = scale.slope(scaled), np.zeros(len(at), np.int64)
-    if unsampled.share(surface):
+    if unsampled.share(surface) and purpose != Purpose.ENDING:
         down, up = unsampled.widened(surface, spots, at, scaled, sd, spec.margin / slope)
         sd, skew = (
             np.maximum(down, up),
@@ -128,12 +144,11 @@ def rows_in(field: Field, spots: Neighbourhoods, shown_only: bool) -> SensorRows
         )
     # On the root scale, the curve leans upward by the deviation over the base of the root.
     lean = scale.relative(scaled, sd) if isinstance(scale, RootScale) else np.zeros(len(at))
-    room = surface.least if shown_only else with_unseen_hot_spots(spec, surface)
     least, sd = room.max() / sd, rounded_up(sd * slope)
     passed, source = _passed_on(field.sensors, spots, kriged.weights)
-    away = spots.nearest[at] * field.network.spacing_m / spec.source_width_m
+    reached = spots.nearest[at] * field.network.spacing_m <= SOURCE_REACH * spec.source_width_m
     bound, likely, shape = _curves(
-        field.sensors, surface, room, lean, skew, least, passed[at] / sd, source[at], away
+        field.sensors, surface, room, lean, skew, least, passed[at] / sd, source[at], reached
     )
     grid = np.ldexp(1.0, np.frexp(sd / MEAN_STEPS)[1] - 1)
     rows.mean[at] = (np.rint(scale.backward(scaled) / grid) * grid).clip(spec.low, spec.high)
@@ -159,13 +174,15 @@ def passing_widths(sensors: SensorRows) -> Floats:
 
 
 def _passed_on(sensors: SensorRows, spots: Neighbourhoods, weights: Floats) -> tuple[Floats, Ints]:
-    """For each spot: the weighted width of its silent neighbours' bounds, and the shape of the chief one."""
+    """For each spot: the width that its silent neighbours' bounds pass on, and the shape of the chief one."""
     passed, source = np.zeros(weights.shape[1]), np.zeros(weights.shape[1], np.int64)
     if (widths := passing_widths(sensors)).any():
         at = np.flatnonzero((widths > 0).take(spots.near).any(axis=0))
         near = spots.near[:, at]
-        terms = weights[:, at] * widths.take(near)
-        passed[at], source[at] = summed(terms), sensors.shape[near[terms.argmax(axis=0), np.arange(len(at))]]
+        terms, spot = weights[:, at] * widths.take(near), np.arange(len(at))
+        total, first = summed(terms), (sensors.reason == Reason.KNOWN.value).take(near).argmax(axis=0)
+        terms[first, spot] = whole = widths[near[first, spot]]
+        passed[at], source[at] = np.maximum(total, whole), sensors.shape[near[terms.argmax(axis=0), spot]]
     return passed, source
 
 
@@ -178,28 +195,27 @@ def _curves(
     least: Floats,
     passed: Floats,
     source: Ints,
-    away: Floats,
+    reached: Bools,
 ) -> tuple[Floats, Floats, Ints]:
     """The curves of the bound and of the likely range, and each spot's shape.
 
     `skew` is the steps by which the lower side is shorter than the upper.
     `room` is the bound's for hot spots. Its greatest, `least`, and `passed` are in units of the spot's sd.
-    `away` is from the nearest sensor, in widths of a source.
+    A spot is `reached` if its nearest sensor is within `SOURCE_REACH`.
     """
     counted = passed > NEGLIGIBLE * widths_of(surface.quantiles)
-    halves = (4 - away).clip(0, 2).astype(np.int64)  # Of the room: all within two widths, none beyond three.
-    passing = counted * _steps(passed), counted * halves, counted * source
+    passing = counted * _steps(passed), counted & reached, counted * source
     traits = _steps(lean), skew + STEPS, _steps(least), *passing
-    sizes = *[2 * STEPS + 1] * 4, 3, len(sensors.curves)
+    sizes = *[2 * STEPS + 1] * 4, 2, len(sensors.curves)
     keys, shape = np.unique(np.ravel_multi_index(traits, sizes), return_inverse=True)
-    leans, skews, leasts, amounts, halves, source = np.unravel_index(keys, sizes)
+    leans, skews, leasts, amounts, with_room, source = np.unravel_index(keys, sizes)
     lean, least, passed = (STEP ** (each[:, None, None] - float(STEPS)) for each in (leans, leasts, amounts))
     quantiles = surface.quantiles * STEP ** np.minimum(SIDES * (skews[:, None, None] - STEPS), 0)
     quantiles = np.maximum(quantiles, least * np.array([room, surface.least])[:, None] / (room.max() or 1))
     own, own_likely = np.abs((1 + SIDES * quantiles * lean).clip(0) ** (1 / ROOT) - 1) * ROOT / lean
     bound, likely = sensors.curves[source], sensors.likely().curves[source]
     passed *= ((amounts > 0) / widths_of(bound).clip(1e-9))[:, None, None]
-    bound = likely + (bound - likely) * halves[:, None, None] / 2
+    bound = np.where(with_room[:, None, None], bound, likely)
     return np.hypot(own, passed * bound), np.hypot(own_likely, passed * likely), shape
 
 

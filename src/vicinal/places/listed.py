@@ -1,12 +1,21 @@
 """What a block holds of a cell's listed places."""
 
 from functools import cached_property
+from typing import NamedTuple
 
 from vicinal.core.sensors.places import NO_PLACES, Places
 from vicinal.core.settings.layout import Layout
 from vicinal.places.hot_spots import is_few
-from vicinal.places.interpolator import Interpolator, Spots
+from vicinal.places.interpolator import Interpolator, Purpose, Spots
 from vicinal.results.block import SensorRows, Suspects
+
+
+class PlaceRows(NamedTuple):
+    """For each `Purpose`. The last two are None where the published ones serve."""
+
+    published: SensorRows
+    for_verdicts: SensorRows | None = None
+    for_endings: SensorRows | None = None
 
 
 class ListedPlaces:
@@ -19,14 +28,12 @@ class ListedPlaces:
     def _interpolator(self) -> Interpolator:
         return Interpolator(self._layout)
 
-    def rows(
-        self, places: Places, screened: SensorRows, suspects: Suspects, watched: bool
-    ) -> tuple[SensorRows, SensorRows | None]:
-        """The published rows. If any place is `watched`, also those with `shown_only`, if they differ."""
+    def rows(self, places: Places, screened: SensorRows, suspects: Suspects, watched: bool) -> PlaceRows:
+        """Unless any place is `watched`, only the published ones are made."""
         if places is not self._places and places != self._places:
             self._spots = self._interpolator.spots(places.xyz_m)
         self._places = places
         fields = self._interpolator.fields(screened, suspects)
-        rows = self._interpolator.rows(fields, self._spots)
-        differ = watched and any(each.surface and is_few(each.surface.hidden) for each in fields)
-        return rows, self._interpolator.rows(fields, self._spots, shown_only=True) if differ else None
+        if watched and any(each.surface and is_few(each.surface.hidden) for each in fields):
+            return PlaceRows(*(self._interpolator.rows(fields, self._spots, each) for each in Purpose))
+        return PlaceRows(self._interpolator.rows(fields, self._spots))

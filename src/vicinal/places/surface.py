@@ -70,6 +70,15 @@ class Kriged(NamedTuple):
     """The weighted variance of the neighbours' values."""
 
 
+class Lenient(NamedTuple):
+    """A surface's `quantiles` and `least` without its hottest sensor, if that is at a hot spot."""
+
+    quantiles: Floats
+    least: Floats
+    vouched: Bools
+    """(KNOTS,): where they will do for a verdict."""
+
+
 @dataclass(frozen=True)
 class Surface:
     values: Floats
@@ -89,6 +98,7 @@ class Surface:
     """In spacings: no bound is vouched for further from a sensor."""
     hidden: int
     """How many sensors' errors it rests on."""
+    lenient: Lenient
 
     @classmethod
     def fit(cls, network: Network, values: Floats, heard: Bools, apart: Floats) -> "Surface | None":
@@ -118,14 +128,33 @@ class Surface:
         quantiles = _quantiles(scores[best] / unit)
         read = np.where(np.isnan(apart), values, apart)[network.sample]
         shown = np.union1d(chosen, np.flatnonzero(np.isfinite(apart[network.sample] + hidden.nearest)))
-        least = hot_spots.reach(read[shown], hidden.values(values).T[shown])
-        return cls(values, known, blend, float(pooled[best]), unit, quantiles, least, reach, len(chosen))
+        excess = hot_spots.outlying(read[shown], hidden.values(values).T[shown])
+        least = hot_spots.reach(excess)
+        lenient = _lenient(quantiles, least, scores[best] / unit, chosen, excess, shown)
+        fitted = blend, float(pooled[best]), unit, quantiles, least, reach
+        return cls(values, known, *fitted, len(chosen), lenient)
 
     def at(self, spots: Neighbourhoods) -> tuple[Kriged, Floats]:
         """The spots' estimates, and the `sd` of each."""
         spots.use(self.known)
         kriged = _kriged(spots, self.values, self.blend)
         return kriged, self.unit * np.sqrt(kriged.variance * (kriged.scatter + self.pooled))
+
+
+def _lenient(
+    quantiles: Floats, least: Floats, scores: Floats, scored: Ints, excess: Floats, shown: Ints
+) -> Lenient:
+    """The `scores` are of the sensors that were `scored`, and the `excess` of those that are `shown`."""
+    if excess.max() <= 0 or not hot_spots.is_few(len(scores)):
+        return Lenient(quantiles, least, hot_spots.vouched(len(scores), 0))
+    hottest = excess.argmax()
+    others = scores[scored != shown[hottest]]
+    unit = max(float(np.sqrt(np.mean(others**2))), RESOLUTION)
+    return Lenient(
+        np.minimum(unit * _quantiles(others / unit), quantiles),
+        np.minimum(hot_spots.reach(np.delete(excess, hottest)), least),
+        hot_spots.vouched(len(shown), 1),
+    )
 
 
 def _spacing_m(xyz_m: Floats) -> float:

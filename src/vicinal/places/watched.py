@@ -20,6 +20,7 @@ from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.core.settings.layout import Layout
 from vicinal.core.settings.rules import Rule
 from vicinal.places.kriging import Neighbourhoods
+from vicinal.places.listed import PlaceRows
 from vicinal.places.surface import Network
 from vicinal.results.block import Block, Cause, Doubt, SensorRows, View, Watched
 from vicinal.results.rollup import SIDES
@@ -45,18 +46,18 @@ class WatchedPlaces:
         self._xyz_m: Floats = np.zeros((0, 3))
         self._around: list[_Around] = []
 
-    def of(
-        self, block: Block, rows: SensorRows, shown: SensorRows | None, configuration: CellConfiguration
-    ) -> Watched | None:
-        """`rows` and `shown` are from `ListedPlaces.rows`, for all the configuration's places."""
+    def of(self, block: Block, rows: PlaceRows, configuration: CellConfiguration) -> Watched | None:
+        """`rows` are of all the configuration's places."""
         places = configuration.places
         if not (ids := [name for name in self._named if name in places.index]):
             return None
         listed = [places.index[name] for name in ids]
         self._move_to(places.xyz_m[listed])
-        chosen = np.arange(len(rows.mean)).reshape(-1, len(places))[:, listed].ravel()
-        own, sensors = rows.take(chosen), _Sensors(block, self._layout)
-        offsets, lesser = _offsets(own), _offsets((shown or rows).take(chosen))
+        chosen = np.arange(len(rows.published.mean)).reshape(-1, len(places))[:, listed].ravel()
+        own, sensors = rows.published.take(chosen), _Sensors(block, self._layout)
+        offsets, lesser = (
+            _offsets(each.take(chosen) if each else own) for each in (rows.for_verdicts, rows.for_endings)
+        )
         pairs, shifts = [], []
         for first, around in zip(range(0, len(offsets), len(ids)), self._around, strict=False):
             part, (near, weights) = slice(first, first + len(ids)), sensors.weights(around)
@@ -74,7 +75,8 @@ class WatchedPlaces:
             homes[each if each in homes else DERIVED_FROM[0]] for each in self._layout.place_channels.tolist()
         ]
         columns = np.hstack(home).astype(np.int32), np.hstack(pairs).astype(np.int32)
-        unshown = np.nan_to_num(offsets - lesser).clip(0) if shown and configuration.level >= 4 else None
+        has_unshown = rows.for_endings and configuration.level >= 4
+        unshown = np.nan_to_num(offsets - lesser).clip(0) if has_unshown else None
         return Watched(ids, own.mean, offsets, *columns, np.hstack(shifts).astype(np.float32), unshown)
 
     def _move_to(self, xyz_m: Floats) -> None:

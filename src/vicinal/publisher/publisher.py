@@ -25,7 +25,7 @@ from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.outages.tracker import Tracker, has_outage
-from vicinal.places.listed import ListedPlaces
+from vicinal.places.listed import ListedPlaces, PlaceRows
 from vicinal.places.watched import WatchedPlaces
 from vicinal.publisher import late_estimates
 from vicinal.publisher.blocks import first_block, revised_block
@@ -217,10 +217,10 @@ class Publisher:
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
-            rows, shown = self._place_rows(block, overloaded)
-            block = replace(block, places=rows)
+            rows = self._place_rows(block, overloaded)
+            block = replace(block, places=rows.published)
             with self._guard("alerts", window):
-                watched = self._watched.of(block, rows, shown, self.configuration)
+                watched = self._watched.of(block, rows, self.configuration)
                 block = replace(block, summary=replace(block.summary, watched=watched))
         with self._guard("alerts", window):
             block = self._with_heard(block, received)
@@ -240,15 +240,14 @@ class Publisher:
         new = replace(new, summary=with_derived(summary, self.layout))
         return _with_alerts(new, self.alerts.decide(new.summary))
 
-    def _place_rows(self, block: Block, overloaded: bool) -> tuple[SensorRows, SensorRows | None]:
-        """As `ListedPlaces.rows`."""
+    def _place_rows(self, block: Block, overloaded: bool) -> PlaceRows:
         places, watched = self.configuration.places, any(rule.places for rule in self._rules)
         if not overloaded:
             with self._guard("estimator", block.summary.window):
                 return self.places.rows(places, block.view(View.SCREENED), block.summary.suspects, watched)
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
         count = len(places) * len(self.layout.place_channels)
-        return SensorRows.unknown(count, reason, limits_of(self.layout.kinds)), None
+        return PlaceRows(SensorRows.unknown(count, reason, limits_of(self.layout.kinds)))
 
     def revise(self, block: Block, reports: list[bytes], relayed: Sequence[bytes] = ()) -> Block:
         """Adds late reports to a block, without the estimator.

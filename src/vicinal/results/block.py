@@ -258,7 +258,7 @@ class Watched:
     mean: Floats
     """NaN where unknown."""
     offsets: Floats
-    """Those of the place's result, widened to reach what its nearest sensors say."""
+    """Those for the place's verdict, widened to reach what its nearest sensors say."""
     home: Ints | None = None
     """The district row of its nearest member of that kind, or -1. This and the next are of format 6."""
     suspects: Ints | None = None
@@ -266,7 +266,7 @@ class Watched:
     shift: Floats | None = None
     """How far each would move its row, if it were right."""
     unshown: Floats | None = None
-    """(rows, 2, KNOTS): the part of `offsets` that is for hot spots that no sensor shows. Of format 7."""
+    """(rows, 2, KNOTS): the part of `offsets` for hot spots that at most one sensor shows. Of format 7."""
 
 
 @dataclass(frozen=True)

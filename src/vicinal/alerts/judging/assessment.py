@@ -53,7 +53,7 @@ class Assessment:
             days = ledger.spans(summary.window, hours, self._simulated[judge.daily], sample.muted)
             self.carried = ledger.to_carry(summary.window, hours)
         self.judgement = judge.judge(summary.window, sample, days)
-        self.marks = self._marks(judge.unshown(summary))
+        self.marks = self._marks(judge.unshown(summary, self.judgement))
 
     def evidence(self) -> Iterator[tuple[Track, Evidence | None]]:
         """For each track that is raised, or nearly so. None if its rule or district is not watched now."""

@@ -289,11 +289,16 @@ class Judge:
         leeway = np.where(whole.may_be_under, -self.excess(worst) - pull, np.nan)
         return Judgement(judged, whole.as_read, worst, whole.gapped, whole.simulated, disputed, leeway)
 
-    def unshown(self, summary: Summary) -> Floats:
-        """For each series, how much nearer the hazard its `worst` is for hot spots that no sensor shows."""
-        offsets = unshown(summary, self.layout, self.rows)[self.series_row]
-        down, up = (offsets * self._clear_weights).sum(-1).T
-        return np.asarray(np.where(self.side > 0, up, down))
+    def unshown(self, summary: Summary, judgement: Judgement) -> Floats:
+        """For each series, how much nearer the hazard its `worst` is for its `Watched.unshown`.
+
+        This window's stands for the whole span's. It may be far more, so it must leave this window's rest.
+        """
+        offsets = unshown(summary, self.layout, self.rows)[:, self.series_row]
+        down, up = (offsets * self._clear_weights).sum(-1).transpose(2, 0, 1)
+        room, rest = np.where(self.side > 0, up, down)
+        spare = self.side * (judgement.worst - judgement.judged["mean"]) - rest
+        return np.asarray(np.fmin(room, spare.clip(0)))
 
     def _led_by_results(self, rolled: Spans) -> tuple[Floats, Floats]:
         """The mean and offsets. Results that are over are not overridden by a poll that is not.

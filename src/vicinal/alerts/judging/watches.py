@@ -123,12 +123,12 @@ def place_suspects(summary: Summary, layout: Layout) -> Iterable[tuple[int, str,
 
 
 def unshown(summary: Summary, layout: Layout, watches: list[Watch]) -> Floats:
-    """(watches, 2, KNOTS): each one's `Watched.unshown`, or zeros."""
-    found = np.zeros((len(watches), 2, KNOTS))
-    if summary.watched and summary.watched.unshown is not None:
+    """(2, watches, 2, KNOTS): each one's `Watched.unshown`, and the rest of its offsets. Or else zeros."""
+    found, watched = np.zeros((2, len(watches), 2, KNOTS)), summary.watched
+    if watched and watched.unshown is not None:
         listed = place_rows(summary, layout)
         ours, rows = shared_places([listed.get((each.place, each.channel), -1) for each in watches])
-        found[ours] = summary.watched.unshown[rows]
+        found[:, ours] = watched.unshown[rows], watched.offsets[rows] - watched.unshown[rows]
     return found
 
 
