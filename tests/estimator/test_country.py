@@ -5,8 +5,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from benchmarks.accuracy import uplands
 from tests.estimator.countries import country
 from tests.estimator.towns import judge, seen, taught, town
+from vicinal.core.bounds.estimates import Reason
 from vicinal.core.bounds.spread import CONFIDENCES
 from vicinal.core.quantities.kinds import Kind
 from vicinal.estimator.kriging import sensors
@@ -37,6 +39,20 @@ def test_the_room_for_heavy_tailed_offsets_holds_by_itself_in_nearly_every_draw(
         down, up = model.lasting._like_the_heard(1, *given)[0, :, CONFIDENCES.index(0.95)]
         held.append(np.mean((-down <= values[never]) & (values[never] <= up)))
     assert np.count_nonzero(np.array(held) < 0.93) <= 1
+
+
+@pytest.mark.parametrize("seed", [7770022, 7770094])
+def test_a_run_holds_though_a_dale_at_a_height_of_its_own_was_never_heard(seed):
+    assert uplands.run_holds(seed)
+
+
+def test_sensors_that_were_never_heard_are_unknown_in_an_area_of_their_own_but_not_among_the_others():
+    layout, values, silent, never = country(1000, 6, 300, never_heard=0.1)
+    area = np.hypot(*(layout.city.xy_m - layout.city.xy_m[0]).T).argsort(kind="stable").argsort() < 200
+    estimates = taught(layout, values[:-1], silent | area).estimate(5, seen(values[-1], silent[-1] | area))
+    unknown = estimates.reason == Reason.NEVER_SEEN
+    assert unknown[area[estimates.rows]].mean() > 0.9
+    assert unknown[(never & ~area)[estimates.rows]].mean() < 0.05
 
 
 def test_the_covariance_among_clusters_of_very_unequal_width_is_a_valid_one(monkeypatch):

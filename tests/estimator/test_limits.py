@@ -23,21 +23,20 @@ def shower(cooling_c):
     return town
 
 
-def pool(peak):
-    """It has a flat top, and ends in a step just inside the outage's rim, where a bell would have a tail."""
-    town = Town(np.random.default_rng(0), "pm25", 5, 8, QUICK, 60)
-    dark = town.gateway == DARK_GATEWAY
-    town.truth[dark] += peak * ((town.time_s - DARK_S) / 120).clip(0, 1)
+def pool(peak, gateways=7):
+    """It covers the dead gateways' sensors, and ends in a step that nothing on the outage's rim shows."""
+    town = Town(np.random.default_rng(0), "pm25", 7, 8, QUICK, 60)
+    dark = town.patch(gateways)
+    town.truth[dark] += peak * (town.time_s >= DARK_S)
     town.silence(dark, DARK_S)
     return town
 
 
-def blast(peak):
-    """It is whole in the second that the gateway dies, which is faster than the stated source."""
-    town = Town(np.random.default_rng(0), "pm25", 5, 8, QUICK, 36)
-    dark = town.gateway == DARK_GATEWAY
-    town.truth[np.flatnonzero(dark)[0]] += peak * (town.time_s >= DARK_S)
-    town.silence(dark, DARK_S)
+def huts(cooling_c):
+    """Those that stand high up, and only those, were never heard."""
+    town = Town(np.random.default_rng(0), "temperature", 7, 8, QUICK, 30)
+    town.truth[high := town.scattered(80)] -= cooling_c
+    town.silence(high, 0)
     return town
 
 
@@ -63,11 +62,15 @@ def published(town):
     return replay.layouts[0], list(replay)
 
 
-@pytest.mark.parametrize(("story", "size"), [(shower, 4), (pool, 300), (blast, 300), (bonfire, 200)])
+@pytest.mark.parametrize(("story", "size"), [(shower, 4), (pool, 300), (huts, 15), (bonfire, 200)])
 def test_an_event_that_bounds_miss_has_the_inputs_of_a_calm_day_on_which_they_hold(story, size):
     case, twin = story(size), story(0)
     assert inputs(case) == inputs(twin)
     assert judge(twin).holds and not judge(case).holds
+
+
+def test_the_same_pool_over_one_dead_gateway_is_covered():
+    assert judge(pool(300, gateways=1)).holds
 
 
 def test_the_same_shower_changes_the_inputs_once_a_live_sensor_is_under_it():

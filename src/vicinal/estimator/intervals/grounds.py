@@ -11,6 +11,7 @@ from vicinal.core.bounds.estimates import Reason
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.intervals.abstain import FRESH
+from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
@@ -18,6 +19,11 @@ LONG_AGO = -float(1 << 40)
 """When a sensor was last heard, if it has a past that the model never had."""
 PLACES_MIN, GATEWAYS_MIN = 4, 8
 """So many must have been heard to tell how far another may read from them."""
+BY_CHANCE, AROUND_MAX, REMOTE_M = 0.01, 24, 1500
+"""A sensor that was never heard is amid an *unheard area* if no heard one is so near, and so many of its
+nearest neighbours are like it that chance gives only that share. The area may lie at a height of its own."""
+RINGS, RING = 3, 6
+"""The area takes in those that are among so many nearest to it, and so on, for so many rings."""
 UNKNOWN_SD = 1 / 8
 """Of the kind's `margin`. A bound then reaches past a third of it, where a sensor turns suspect."""
 
@@ -41,6 +47,7 @@ def lacking(
     if (strangers := own & np.isinf(age)).any():
         heard = (last_heard > window - SPAN_MAX) | ~np.isnan(values)
         reason[strangers & ~_sampled(geometry, field, heard, values)] = Reason.NEVER_SEEN
+        reason[_in_unheard_areas(geometry, targets[strangers])[targets]] = Reason.NEVER_SEEN
     return reason
 
 
@@ -73,3 +80,21 @@ def _sampled(geometry: Geometry, field: PosteriorField, heard: Bools, values: Fl
     across = np.hypot(*np.ptp(geometry.tree.data[heard], axis=0)) / geometry.cluster_spacing
     vouched = gateways[geometry.gateway[field.targets]] | (gateways.sum() >= GATEWAYS_MIN)
     return np.asarray(vouched & (field.depth <= across) & (heard.sum() >= PLACES_MIN))
+
+
+def _in_unheard_areas(geometry: Geometry, strangers: Ints) -> Bools:
+    """For each sensor. `strangers` are those that were never heard."""
+    is_stranger, inside = np.zeros((2, geometry.sensors), bool)
+    is_stranger[strangers] = True
+    counts = np.arange(2, min(AROUND_MAX + 1, len(strangers)))
+    counts = counts[counts * is_stranger.mean() ** counts < BY_CHANCE]
+    if not len(counts):
+        return inside
+    away, _ = nearest(geometry.tree, np.flatnonzero(~is_stranger), xy := geometry.sites.xy[strangers], 1)
+    if not (remote := away[:, 0] * geometry.spacing_m > REMOTE_M).any():
+        return inside
+    near = geometry.tree.query(xy, counts[0] + 1)[1]
+    inside[strangers] = remote & is_stranger[near].all(axis=1)
+    for _ in range(RINGS):
+        inside[near[inside[strangers], : RING + 1]] = True
+    return np.asarray(inside & is_stranger)
