@@ -136,6 +136,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The desk and the clerk](desk.md)
 - [Drift, and correction by stations](drift-and-air.md)
 - [Spots, open data, and devices on the map](spots-and-open-data.md)
+- [Validated hours](validated-hours.md)
 - [Detail that was cut from the manual](manual), by page
 - [Where the time goes](where-the-time-goes.md)
 - [Taking 20,000 reports in a second](ingest.md)

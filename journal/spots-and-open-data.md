@@ -52,8 +52,6 @@ A stamp is struck out before its files change. Otherwise a kill, and then a rest
 **The corrected air** is worked out again from 180 days at each run. Keeping the fit's state would be quicker, but is one more thing to be stale.
 A retired sensor's rewritten hours get `retired`, as the fit goes by today's list.
 
-**Another source,** such as validated days, implements `opendata/hours.py`'s `Hours`, and is chosen in `cli/commands/publish.py`.
-
 **The European bands** are the EEA's revised ones, from the model's memory. No source could be opened to check them.
 
 **pandas is not in the test environment,** since Arrow imports it wherever it finds it, which would slow every process and hide a dependence on it. It was tried by hand.
@@ -62,3 +60,19 @@ A retired sensor's rewritten hours get `retired`, as the fit goes by today's lis
 
 A file from the operator's `vicinal devices` would have to be copied to each node. So a node runs that code itself, in a child at the lowest priority, when a reader asks.
 It rests for 20 times as long as it ran. The cap on sensors is for the node's memory.
+
+## Times
+
+At 12,000 devices of two kinds, on two busy cores that three nodes shared. Each was measured once.
+
+| Step | Time |
+|---|---|
+| `spots` | 1.5 s |
+| `publish` with nothing to write | 2.8 s |
+| Each day that it writes: 580,000 rows, 95 MB of CSV | 1.9 s |
+| A day that the correction answers for; one that it only learns from | 0.2 s; 0.03 s |
+| `devices`, `air` or a first `publish`, over four hours | 9 to 13 s |
+| A void, until `/v1/validated` has it | 7 s |
+
+The last two are mostly the nodes' time: they sum the newest span from its blocks at each request, at 0.1 s a window here. With 300 s windows that span has up to 30 hours.
+The correction's 180 days were the worst of the client's costs, so older days now screen only the sensors at stations, which changes no answer.

@@ -34,6 +34,7 @@ LAYERS = [
     "report",
     "quality",
     "opendata",
+    "validated",
     "node",
     "admin",
     "desk",

@@ -119,9 +119,9 @@ class Provider:
 
 
 @contextmanager
-def serving(desk):
+def serving(desk, jobs=None):
     """Yields the desk's URL."""
-    loop, runner = asyncio.new_event_loop(), web.AppRunner(application(desk))
+    loop, runner = asyncio.new_event_loop(), web.AppRunner(application(desk, jobs))
     (thread := threading.Thread(target=loop.run_forever, daemon=True)).start()
 
     async def start():

@@ -12,6 +12,7 @@ from tests.archive.past import vicinal
 from tests.node.changing import city_of, rows_of
 from vicinal.admin.changes import work_out
 from vicinal.admin.request import Request
+from vicinal.api.routes import hours as hour_routes
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.timing import Timing
 from vicinal.opendata import settings, shelf
@@ -20,7 +21,9 @@ from vicinal.opendata.publisher import Publisher
 from vicinal.quality.source import Published
 from vicinal.replay.run import Replay
 from vicinal.replication.store import Value
+from vicinal.replication.timeline import Retraction
 from vicinal.site.plan import Contents
+from vicinal.storage.maintenance.retraction import retract
 
 TIMING = Timing(900, 90)
 """A span then holds parts of several days."""
@@ -51,6 +54,21 @@ def changing(path):
         rig.publish(range(SILENT.stop, RECUT), seed=1)
         rig.publish(range(RECUT, END), seed=2)
         yield rig
+
+
+def keep_from(monkeypatch, oldest_s):
+    async def oldest_served_s(node):
+        return oldest_s
+
+    monkeypatch.setattr(hour_routes, "oldest_served_s", oldest_served_s)
+
+
+def take_back(rig, first, end):
+    rig.stop(*rig.names)
+    for key, store in list(rig.stores.items()):
+        rig.run(rig.stores.pop(key).close())
+        retract(store.files, [Retraction(first, end, 5)])
+    rig.start(*rig.names)
 
 
 def replay_into(rig, recording, serial=1):
@@ -94,14 +112,20 @@ def rows_in(out):
     return by_key
 
 
-def check_against_api(rig, out, end_s):
-    client, rows, served = rig.client(), rows_in(out), {}
+def served(rig, end_s):
+    """The API's hours, in the statistic that the open data has."""
+    client, found = rig.client(), {}
     for scope, ids in ("sensor", small_city().sensor_ids), ("district", ()):
         history = client.history(scope, ids, START_S, end_s, "hour", stat="avg,leq").to_pylist()
-        served |= {key_of(row): row for row in history if (row["kind"] == "noise") == (row["stat"] == "leq")}
-    assert rows.keys() == served.keys()
+        found |= {key_of(row): row for row in history if (row["kind"] == "noise") == (row["stat"] == "leq")}
+    return found
+
+
+def check_against_api(rig, out, end_s):
+    rows, expected = rows_in(out), served(rig, end_s)
+    assert rows.keys() == expected.keys()
     for key, row in rows.items():
-        theirs = served[key]
+        theirs = expected[key]
         assert all(row[name] == theirs[name] for name in ("status", "stat", "unit", "suspect")), key
         if theirs["mean"] is None:
             assert row["mean"] is row["lo"] is row["hi"] is None

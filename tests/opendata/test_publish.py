@@ -22,20 +22,19 @@ from tests.opendata.sites import (
     SILENT,
     check_against_api,
     contents,
+    keep_from,
     publish,
     run,
+    take_back,
 )
 from tests.quality.town import REFERENCES, Town
-from vicinal.api.routes import hours as hour_routes
 from vicinal.core.errors import VicinalError
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
 from vicinal.opendata import settings, shelf
 from vicinal.recording.folder import Recording
-from vicinal.replication.timeline import Retraction
 from vicinal.site.plan import Contents
 from vicinal.site.site import Site
-from vicinal.storage.maintenance.retraction import retract
 from vicinal.testing.minio import Minio
 
 END_S = START_S + 2 * DAY_S + 3 * HOUR_S
@@ -54,21 +53,6 @@ def out(tmp_path):
 
 def configure(rig, text):
     (rig.site.path / "publish.toml").write_text(text, encoding="utf-8")
-
-
-def keep_from(monkeypatch, oldest_s):
-    async def oldest_served_s(node):
-        return oldest_s
-
-    monkeypatch.setattr(hour_routes, "oldest_served_s", oldest_served_s)
-
-
-def take_back(rig, first, end):
-    rig.stop(*rig.names)
-    for key, store in list(rig.stores.items()):
-        rig.run(rig.stores.pop(key).close())
-        retract(store.files, [Retraction(first, end, 5)])
-    rig.start(*rig.names)
 
 
 def test_other_programs_read_what_the_api_gives_after_late_data(rig, out):

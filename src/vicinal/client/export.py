@@ -11,6 +11,7 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
@@ -392,13 +393,31 @@ def _places(table: pa.Table, scope: str, indexes: list[Index]) -> Ints:
 
 def write_csv(tables: Iterable[pa.Table], path: Path) -> int:
     """Returns the rows written. `path` is replaced only by a whole file."""
-    draft, rows = path.with_name(f".{path.name}.{os.getpid()}.part"), 0
+    rows = 0
+    with _replacing(path) as draft, draft.open("wb") as file:
+        for table in tables:
+            file.write((b"" if file.tell() else csv_head(table.schema)) + csv_rows(table))
+            rows += table.num_rows
+    return rows
+
+
+def write_parquet(tables: Iterable[pa.Table], schema: pa.Schema, path: Path) -> int:
+    """As `write_csv`, for tables that are not results by window."""
+    import pyarrow.parquet as pq
+
+    rows = 0
+    with _replacing(path) as draft, pq.ParquetWriter(draft, schema, compression="zstd") as writer:
+        for table in tables:
+            writer.write_table(table)
+            rows += table.num_rows
+    return rows
+
+
+@contextmanager
+def _replacing(path: Path) -> Iterator[Path]:
+    draft = path.with_name(f".{path.name}.{os.getpid()}.part")
     try:
-        with draft.open("wb") as file:
-            for table in tables:
-                file.write((b"" if file.tell() else csv_head(table.schema)) + csv_rows(table))
-                rows += table.num_rows
+        yield draft
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
-    return rows

@@ -45,6 +45,7 @@ class Desk:
         self._decisions: dict[str, Decision] = {}
         self._changes: dict[str, Change] = {}
         self._writing = threading.Lock()
+        self.on_amendment: Callable[[], object] = lambda: None
 
     def start(self) -> None:
         """Reads the log, and hands the clerk any entry whose writing was cut short."""
@@ -85,6 +86,8 @@ class Desk:
                 raise Conflict(f"the Idempotency-Key {key!r} has been used for another request")
             if entry.needs_clerk and not self._decision(name):
                 self.book.mark_waiting(name)
+        if isinstance(entry.act, Amendment | Undo):
+            self.on_amendment()
         return self._lines([entry])[0]
 
     def line(self, key: str) -> views.Line:

@@ -6,6 +6,7 @@ from vicinal.core.errors import InputError
 from vicinal.logbook.book import Logbook
 from vicinal.logbook.keys import DeskKey, signers_file, signers_in
 from vicinal.logbook.settings import read_desk_settings
+from vicinal.opendata import settings
 from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.grants import Role, read_signed
@@ -27,11 +28,22 @@ def bundle_desk(site: Site, name: str, out: Path) -> None:
         if reader not in holders(site, Role.READER):
             _admit_reader(site, reader)
         write_reader(site, reader, draft)
-        shared = site.path / paths.DESK, site.path / paths.DESK_KEYS
+        names = paths.DESK, paths.DESK_KEYS, paths.PUBLISH, paths.BANDS, *_references(site.path)
+        shared = [site.path / name for name in names]
         copy_files(site, draft, list(filter(Path.exists, shared)), SECRET)
         write_new(draft / paths.DESK_SIGNING_KEY, key.stored(), SECRET)
         make_folder((file := signers_file(site.path, name)).parent)
         write_atomic(file, "".join(f"{each}\n" for each in [*signers_in(file), key.signer]).encode())
+
+
+def _references(site_path: Path) -> list[str]:
+    """The table of reference stations, unless it has a full path, which the desk's machine must have too."""
+    name = settings.load(site_path).references
+    if not name or Path(name).is_absolute():
+        return []
+    if ".." in Path(name).parts or not (site_path / name).is_file():
+        raise InputError(f"{paths.PUBLISH} names references that are not in the site's folder: {name}")
+    return [name]
 
 
 def _admit_reader(site: Site, reader: str) -> None:

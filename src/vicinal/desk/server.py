@@ -11,8 +11,9 @@ import msgspec
 from aiohttp import web
 
 from vicinal.core.errors import InputError, VicinalError
-from vicinal.desk import pages
+from vicinal.desk import pages, reads
 from vicinal.desk.desk import AnyRequest, Conflict, Desk
+from vicinal.desk.jobs import Jobs
 from vicinal.desk.requests import Acknowledge, Amend, EditSensors, Mute
 from vicinal.desk.sign_on import SignOn, User
 from vicinal.schema.errors import Forbidden, refusal_of
@@ -37,7 +38,7 @@ WRITES: list[tuple[str, str, type[AnyRequest]]] = [
 Handler = Callable[[Desk, User, web.Request], Awaitable[web.Response]]
 
 
-def application(desk: Desk) -> web.Application:
+def application(desk: Desk, jobs: Jobs | None = None) -> web.Application:
     app, guarded = (
         web.Application(client_max_size=BODY_BYTES_MAX),
         partial(_guarded, desk, SignOn(desk.settings)),
@@ -47,6 +48,8 @@ def application(desk: Desk) -> web.Application:
         ("GET", "/v1/log", _log),
         ("GET", "/v1/log/{key:.+}", _line),
         ("GET", "/v1/acknowledgements", _acknowledgements),
+        ("GET", "/v1/validated", _validated),
+        ("GET", "/v1/devices", partial(_devices, jobs)),
         *pages.ROUTES,
     ]
     app.add_routes(web.route(method, path, partial(guarded, handler)) for method, path, handler in routes)
@@ -124,3 +127,14 @@ async def _acknowledgements(desk: Desk, _: User, request: web.Request) -> web.Re
     if not (alert_id := request.query.get("alert_id")):
         raise InputError("give an alert_id")
     return json_response({"entries": await asyncio.to_thread(desk.acknowledgements, alert_id)})
+
+
+async def _validated(desk: Desk, _: User, request: web.Request) -> web.Response:
+    query = request.query
+    return json_response(await asyncio.to_thread(reads.validated, desk.book, query, query.getall("id", ())))
+
+
+async def _devices(jobs: Jobs | None, desk: Desk, _: User, request: web.Request) -> web.Response:
+    return json_response(
+        await asyncio.to_thread(reads.devices, jobs.devices if jobs else None, request.query)
+    )

@@ -36,6 +36,10 @@ class DeskSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     groups_claim: str = "groups"
     url: str = ""
     """The desk's address in a browser, if the proxy does not pass `Host` on."""
+    open_data: str = ""
+    """The folder or bucket in which the desk publishes the validated hours."""
+    licence: str = ""
+    """In place of that in `publish.toml`."""
 
     def __post_init__(self) -> None:
         check_url(self.store)
@@ -43,6 +47,8 @@ class DeskSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(
                 "the desk and the clerk share the store, so give its full path, or s3://BUCKET/PREFIX"
             )
+        if self.open_data and not (self.open_data.startswith(S3) or PurePath(self.open_data).is_absolute()):
+            raise InputError("open_data must be a folder's full path, or s3://BUCKET/PREFIX")
         if not self.durable:
             raise InputError(
                 "the store holds the log's only copy; choose one that outlives any one machine, "

@@ -14,11 +14,11 @@ from vicinal.opendata.rows import RowMaker
 from vicinal.opendata.settings import PublishSettings
 from vicinal.quality.air import Correction, read_references
 from vicinal.quality.calibration import LEVEL_DAYS
-from vicinal.quality.days import DayMaker, fetch_days, first_days
+from vicinal.quality.days import Day, DayMaker, fetch_days, first_days
 from vicinal.quality.source import Published
 from vicinal.schema.limits import DIGEST_DAYS_MAX
 
-EDITION = 1
+EDITION = 2
 """Raise it when the rows' columns or values change, so that every day is written again."""
 
 
@@ -34,12 +34,10 @@ class HoursAsRead:
             models = source.label(settings.model) if settings.model else {}
             self._correction = Correction(self._network, is_station, models)
             stations = sorted(self._network.ids.filter(is_station).unique().to_pylist())
-        self.stamps = {
-            day_s: hashlib.sha256(msgspec.json.encode([EDITION, stations, settings.model, own])).hexdigest()[
-                :16
-            ]
-            for day_s, own in sorted(self._digests().items())
-        }
+        self.stamps = dict[int, str]()
+        for day_s, digests in sorted(self._digests().items()):
+            made_from = msgspec.json.encode([EDITION, stations, settings.model, digests])
+            self.stamps[day_s] = hashlib.sha256(made_from).hexdigest()[:16]
 
     def _digests(self) -> dict[int, dict[str, str]]:
         """By day and cell."""
@@ -72,9 +70,16 @@ class HoursAsRead:
             fetched = range(first_s, days[-1] + 1, DAY_S)
         rows, arrays = RowMaker(self._client, self._site, self._network), DayMaker(self._site, self._network)
         for day_s, tables in fetch_days(self._client, self._site, fetched, self._end_s):
-            if self._correction and day_s < days[0] - LEVEL_DAYS * DAY_S:
-                self._correction.skim(arrays.day(day_s, tables))
-                continue
-            air = self._correction.day(arrays.day(day_s, tables)) if self._correction else None
+            air = None
+            if self._correction:
+                day = self._to_correct(arrays.day(day_s, tables))
+                if day_s < days[0] - LEVEL_DAYS * DAY_S:
+                    self._correction.skim(day)
+                else:
+                    air = self._correction.day(day)
             if day_s in wanted:
                 yield rows.rows(day_s, tables, air)
+
+    def _to_correct(self, day: Day) -> Day:
+        """The readings that the correction goes by."""
+        return day

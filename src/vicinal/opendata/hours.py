@@ -25,11 +25,13 @@ COLUMNS = {
     "hi": Column(_FIGURE, "The high end of that bound"),
     "measured": Column(_FIGURE, "The mean of the readings alone, if 75% of them came"),
     "suspect": Column(pa.bool_(), "Whether it includes readings that look faulty"),
+    "amended": Column(_TEXT, "What staff have changed: void, rescale or replace; or a district's members"),
     "air_mean": Column(_FIGURE, "The value as corrected by reference stations"),
     "air_lo": Column(_FIGURE, "The low end of the corrected value's 95% bound"),
     "air_hi": Column(_FIGURE, "The high end of that bound"),
     "air_reason": Column(_TEXT, "Why a sensor of a kind that is corrected has no corrected value"),
     "district_id": Column(_TEXT, "The district in that hour"),
+    "role": Column(_TEXT, "member, or evidence, which is in no district's mean"),
     "lat": Column(pa.float64(), "Where the sensor stood in that hour, in WGS 84"),
     "lon": Column(pa.float64(), "Where the sensor stood in that hour, in WGS 84"),
 }

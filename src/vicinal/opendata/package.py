@@ -31,25 +31,29 @@ def lists(source: Published, labels: Sequence[str]) -> dict[str, pa.Table]:
     return {SENSORS: sensors, DISTRICTS: pa.table({"district_id": ids, "name": names})}
 
 
+def plain_rows(table: pa.Table) -> list[dict[str, Any]]:
+    """Ready for JSON."""
+
+    def plain(column: pa.ChunkedArray) -> pa.ChunkedArray:
+        if pa.types.is_timestamp(column.type):
+            return pc.strftime(column.cast(pa.timestamp("s", "UTC")), "%Y-%m-%dT%H:%M:%SZ")
+        if column.type == pa.float32():  # Through text, 12.3 stays 12.3 as it widens.
+            return column.cast(pa.string()).cast(pa.float64())
+        return column
+
+    return list(pa.table(list(map(plain, table.columns)), table.schema.names).to_pylist())
+
+
 def geojson(hour: pa.Table) -> bytes:
     """A point for each sensor and kind."""
-    rows = hour.filter(pc.field("scope") == "sensor").drop_columns("scope")
-    stamps = pc.strftime(rows["window_start"].cast(pa.timestamp("s", "UTC")), "%Y-%m-%dT%H:%M:%SZ")
-    rows = rows.set_column(0, "window_start", stamps)
-    # Through text, 12.3 stays 12.3 as it widens.
-    for kind in pa.string(), pa.float64():
-        wide = (
-            field.with_type(kind) if hours.SCHEMA.field(field.name).type == pa.float32() else field
-            for field in rows.schema
-        )
-        rows = rows.cast(pa.schema(wide))
+    rows = plain_rows(hour.filter(pc.field("scope") == "sensor").drop_columns("scope"))
     features = [
         {
             "type": "Feature",
             "geometry": {"type": "Point", "coordinates": [row.pop("lon"), row.pop("lat")]},
             "properties": row,
         }
-        for row in rows.to_pylist()
+        for row in rows
     ]
     return msgspec.json.encode({"type": "FeatureCollection", "features": features})
 

@@ -26,7 +26,8 @@ from vicinal.schema.cells import Cells, CellSensors
 STATUSES = pa.array(["exact", "partial", "unknown"])
 RETIRED, TOO_FEW = "retired", "too_few_sensors"
 _LISTED = pa.schema(
-    dict.fromkeys(("id", "kind", "district"), pa.string()) | dict.fromkeys(("lat", "lon"), pa.float64())
+    dict.fromkeys(("id", "kind", "district", "role"), pa.string())
+    | dict.fromkeys(("lat", "lon"), pa.float64())
 )
 
 
@@ -75,8 +76,14 @@ class RowMaker:
             )
             lists.append(listed)
         kept = entry[hour, owner] >= 0
-        rows = pa.concat_tables(lists).select(["district", "lat", "lon"]).take(entry[hour, owner][kept])
-        return hour[kept], owner[kept], dict(zip(("district_id", "lat", "lon"), rows.columns, strict=True))
+        rows = (
+            pa.concat_tables(lists).select(["district", "role", "lat", "lon"]).take(entry[hour, owner][kept])
+        )
+        return (
+            hour[kept],
+            owner[kept],
+            dict(zip(("district_id", "role", "lat", "lon"), rows.columns, strict=True)),
+        )
 
     def _lists_of(self, day_s: int) -> Iterator[tuple[str, int, Ints]]:
         """Each cell's lists that were in force during the day, oldest first, with their hours."""
@@ -91,6 +98,7 @@ class RowMaker:
     def _fetch_list(self, cell: str, number: int) -> pa.Table:
         body = self._client.transport.get(f"/v1/cells/{cell}?configuration={number}").body
         sensors = msgspec.json.decode(body, type=CellSensors).sensors
+        sensors.role = sensors.role or ["member"] * len(sensors.id)
         return pa.table([getattr(sensors, name) for name in _LISTED.names], _LISTED)
 
     def _air(
@@ -105,7 +113,7 @@ class RowMaker:
         else:
             values = self._district_air(kind, ids, air)[:, hour, owner]
             reason = pa.array([None, TOO_FEW]).take(np.isnan(values[0]).astype(int))
-        return dict(zip(("air_mean", "air_lo", "air_hi"), map(_figures, values), strict=True)) | {
+        return dict(zip(("air_mean", "air_lo", "air_hi"), map(figures, values), strict=True)) | {
             "air_reason": reason
         }
 
@@ -131,11 +139,11 @@ def _grid(day_s: int, tables: Sequence[HourTable]) -> _Grid:
     }
     ids = pa.concat_arrays(list(names.values())).unique().sort()
     places = {key: pc.index_in(each, ids).to_numpy() for key, each in names.items()}
-    figures = np.full((5, HOURS, len(ids)), np.nan, np.float32)
+    values = np.full((5, HOURS, len(ids)), np.nan, np.float32)
     for table in tables:
         hours = (np.array(table.starts_s)[:, None] - day_s) // HOUR_S
-        figures[:, hours, places[table.ids]] = table.mean, table.down, table.up, table.measured, table.suspect
-    return _Grid(ids, figures)
+        values[:, hours, places[table.ids]] = table.mean, table.down, table.up, table.measured, table.suspect
+    return _Grid(ids, values)
 
 
 def _results(
@@ -157,13 +165,13 @@ def _results(
         "window_start": pa.array(1000 * (day_s + HOUR_S * hour), SCHEMA.field("window_start").type),
         "id": grid.ids.take(owner),
         "status": STATUSES.take(status),
-        "mean": _figures(mean),
-        "lo": _figures(lo),
-        "hi": _figures(hi),
-        "measured": _figures(measured),
+        "mean": figures(mean),
+        "lo": figures(lo),
+        "hi": figures(hi),
+        "measured": figures(measured),
         "suspect": pa.array(suspect > 0),
     }
 
 
-def _figures(values: Floats) -> pa.Array:
+def figures(values: Floats) -> pa.Array:
     return pa.array(values.astype(np.float32), from_pandas=True)

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from vicinal.archive.store import PATIENT, Folder, Missing, ObjectStore, open_store
+from vicinal.archive.store import Bucket, Folder, Missing, ObjectStore
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.settings.archive_settings import S3, Address
+from vicinal.core.settings.archive_settings import S3
 from vicinal.opendata.settings import PublishSettings
 from vicinal.site import paths
 from vicinal.site.files import check_format, make_folder
@@ -131,11 +131,13 @@ def _day_of(name: str) -> int | None:
 
 
 @contextmanager
-def opened(out: str, folder: Path, settings: PublishSettings) -> Iterator[ObjectStore]:
+def opened(
+    out: str, folder: Path, settings: PublishSettings, keys: str = paths.ARCHIVE_KEYS
+) -> Iterator[ObjectStore]:
     """Keeps other runs on this machine out: of that folder, or for a bucket of all this site's."""
     if re.fullmatch(rf"{S3}[^/@?]+(/[^@?]*)?", out):
-        address = Address(out, settings.endpoint, settings.region, "publish")
-        store, lock = open_store(address, folder, PATIENT), folder / paths.AUTHORITY
+        store: ObjectStore = Bucket(out, settings.endpoint, settings.region, folder / keys, "publish")
+        lock = folder / paths.AUTHORITY
     elif "://" in out or not out:
         raise InputError(
             f"--out is a folder or s3://BUCKET/PREFIX, whose server is `endpoint` in {paths.PUBLISH}"

@@ -1,6 +1,5 @@
 """The table of `vicinal air`: a second hourly value for cheap sensors, corrected by reference stations."""
 
-import os
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -9,8 +8,8 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
+from vicinal.client.export import write_parquet
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import HUMIDITY, KindSpec
@@ -106,15 +105,7 @@ class AirTable:
         )
 
     def write(self, days: Iterable[Day], path: Path) -> None:
-        """`path` is replaced only by a whole file."""
-        draft = path.with_name(f".{path.name}.{os.getpid()}.part")
-        try:
-            with pq.ParquetWriter(draft, SCHEMA, compression="zstd") as writer:
-                for day in days:
-                    writer.write_table(self.day(day))
-            draft.replace(path)
-        finally:
-            draft.unlink(missing_ok=True)
+        write_parquet(map(self.day, days), SCHEMA, path)
 
     def day(self, day: Day) -> pa.Table:
         """The rows of the next day's hours, as far as any readings were due in them."""

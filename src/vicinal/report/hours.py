@@ -1,9 +1,10 @@
-"""Fetches every hour of a period from the nodes, and works out each kind's figures."""
+"""Fetches every hour of a period, and works out each kind's figures."""
 
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Protocol
 from zoneinfo import ZoneInfo
 
 from vicinal.client.client import Client
@@ -12,16 +13,27 @@ from vicinal.report.calendar import Calendar, Day
 from vicinal.report.figures import Figures
 from vicinal.report.limits import Limit
 from vicinal.results.hour_table import HourTable
-from vicinal.results.periods import days_from, starting_before
+from vicinal.results.periods import Period, days_from, starting_before
 from vicinal.schema.cells import Cells
 
 STRETCH_SENSOR_DAYS, STRETCH_DAYS_MAX = 40_000, 14
 
 
+class Fetcher(Protocol):
+    def read(self, stretches: list[list[Period]]) -> Iterator[list[HourTable]]: ...
+
+
 class HourReader:
-    def __init__(self, client: Client, site: Cells, calendar: Calendar, confidence: float) -> None:
+    def __init__(
+        self,
+        client: Client,
+        site: Cells,
+        calendar: Calendar,
+        confidence: float,
+        fetcher: Fetcher | None = None,
+    ) -> None:
         self._site, self._calendar, self._confidence = site, calendar, confidence
-        self._fetcher = HourFetcher(client, site, calendar.zone, confidence)
+        self._fetcher = fetcher or HourFetcher(client, site, calendar.zone, confidence)
 
     def figures(self, limits: Sequence[Limit], advance: Callable[[], object]) -> list[Figures]:
         """The figures of each kind that has any results. `advance` is called for each day."""

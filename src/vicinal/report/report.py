@@ -15,7 +15,7 @@ from vicinal.report import page, tables
 from vicinal.report.calendar import Calendar
 from vicinal.report.events import Events, read_events
 from vicinal.report.figures import Figures
-from vicinal.report.hours import HourReader
+from vicinal.report.hours import Fetcher, HourReader
 from vicinal.report.limits import default_limits, read_limits
 from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.site.files import make_folder, write_atomic
@@ -56,12 +56,13 @@ def make_report(
     confidence: float,
     limits_file: Path | None = None,
     advance: Callable[[], object] = lambda: None,
+    validated: Fetcher | None = None,
 ) -> Report:
-    """`advance` is called for each of the calendar's days."""
+    """`advance` is called for each of the calendar's days. `validated` gives hours in place of the nodes."""
     site = confirmed_cells(client)
     specs = Kinds(tuple(site.kinds))
     limits = read_limits(limits_file, specs) if limits_file else default_limits(specs)
-    if not (kinds := HourReader(client, site, calendar, confidence).figures(limits, advance)):
+    if not (kinds := HourReader(client, site, calendar, confidence, validated).figures(limits, advance)):
         raise InputError(f"no results are published for {page.period_text(calendar)}, so nothing was written")
     events = read_events(client, calendar.start_s, calendar.end_s, time.time())
     made = (
@@ -75,6 +76,8 @@ def make_report(
     )
     found = dict(zip(TABLES, made, strict=True))
     notes = list(_notes(calendar, kinds, events))
+    if validated:
+        notes.insert(0, "The figures are of validated hours. Alerts and outages are as they were told.")
     return Report(found, page.render(calendar, confidence, kinds, found, notes), notes)
 
 

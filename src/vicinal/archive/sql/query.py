@@ -1,6 +1,6 @@
 """Runs a query in DuckDB over the archive's views."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 
@@ -34,14 +34,16 @@ FROM stored_{view} WHERE stat = 'avg' AND readings > 0
 
 
 @contextmanager
-def connected(contents: Contents, site: Site) -> Iterator[duckdb.DuckDBPyConnection]:
-    """A database with the views. A query that fails raises the archive's error, or else `InputError`."""
+def connected(
+    contents: Contents | None, site: Site, more: Mapping[str, Source] | None = None
+) -> Iterator[duckdb.DuckDBPyConnection]:
+    """A database with the views, and `more`. A failed query raises its source's error, or `InputError`."""
+    scans = {"windows": scan_windows, "hours": scan_hours}
     sources = {
-        "windows": Source(results.SCHEMA, partial(scan_windows, contents)),
-        "hours": Source(results.SCHEMA, partial(scan_hours, contents)),
+        view: Source(results.SCHEMA, partial(scan, contents)) for view, scan in scans.items() if contents
     }
-    lists = {"sensors": sensors_source(site), "places": places_source(site)}
-    until_s = contents.complete_until_s()
+    lists = {"sensors": sensors_source(site), "places": places_source(site), **(more or {})}
+    until_s = contents.complete_until_s() if contents else None
     with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
         database.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
         database.execute("SET python_enable_replacements = false")

@@ -19,6 +19,7 @@ def command(
     from vicinal.client import Client
     from vicinal.core.process import start_logging
     from vicinal.desk.desk import Desk
+    from vicinal.desk.jobs import Jobs
     from vicinal.desk.server import application
     from vicinal.logbook.book import Logbook
     from vicinal.logbook.keys import DeskKey
@@ -30,7 +31,12 @@ def command(
     with lock_folder(bundle), Client.for_site(bundle) as client:
         start_logging("desk")
         (desk := Desk(settings, Logbook.open(bundle, settings), key, client)).start()
+        (jobs := Jobs(desk, bundle)).start()
         ready = f"The desk is at http://{authority(bind, port)}."
         web.run_app(
-            application(desk), host=bind, port=port, access_log=None, print=lambda _: print(ready, flush=True)
+            application(desk, jobs),
+            host=bind,
+            port=port,
+            access_log=None,
+            print=lambda _: print(ready, flush=True),
         )

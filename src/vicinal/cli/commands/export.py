@@ -17,8 +17,12 @@ if TYPE_CHECKING:
 
 TIME_HELP = "A date, a time such as 2027-01-05T13:50, or a Unix time."
 STAT_HELP = "avg, sum or leq; of a period's hours, min, max, leq_min or leq_max. Separated by commas."
+STATS = "avg,sum"
 START_S, OUTAGE_S = 10, 30
 """How long to wait for any node to answer: at the start, and once there is work to lose."""
+ValidatedOption = Annotated[
+    bool, typer.Option("--validated", help="Read the desk's validated hours, which have staff's amendments.")
+]
 
 
 def command(
@@ -37,12 +41,14 @@ def command(
         str | None, typer.Option(help="Any of sensor, district and place. By default the first two.")
     ] = None,
     kind: Annotated[str | None, typer.Option(help="Separated by commas. By default all.")] = None,
-    stat: Annotated[str, typer.Option(help=STAT_HELP)] = "avg,sum",
+    stat: Annotated[str, typer.Option(help=STAT_HELP)] = STATS,
     ids: Annotated[
         list[str] | None, typer.Option("--id", metavar="ID", help="Only this one. May be repeated.")
     ] = None,
     confidence: Annotated[float, typer.Option(help="Of the bounds, from 0.5 to 0.999.")] = 0.95,
-    step: Annotated[str, typer.Option(help="window, hour, day, month or year.")] = "window",
+    step: Annotated[
+        str | None, typer.Option(help="window, hour, day, month or year.", show_default="the shortest")
+    ] = None,
     view: Annotated[
         str,
         typer.Option(help="read; screened, with suspect sensors estimated; or first, as first published."),
@@ -53,6 +59,7 @@ def command(
     ] = False,
     likely: Annotated[bool, typer.Option("--likely", help=LIKELY_HELP)] = False,
     labels: Annotated[bool, typer.Option(help="Add a column for each of the sensors' labels.")] = True,
+    validated: ValidatedOption = False,
 ) -> None:
     """Write every result in a period, as Parquet or CSV."""
 
@@ -78,10 +85,22 @@ def command(
     if start_s is not None and end_s is not None and start_s >= end_s:
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
     kinds = () if kind is None else tuple(name.strip() for name in kind.split(","))
+    if validated:
+        from vicinal.validated import export, files
+
+        stats = () if stat == STATS else some_of("--stat", stat, ("avg", "leq"))
+        if (confidence, view, raw, likely) != (0.95, "read", False, False):
+            raise InputError("--validated takes no --confidence, --view, --raw or --likely")
+        chosen = files.Choice(
+            some_of("--scope", scope, files.SCOPES) if scope else (), kinds, ids or (), stats
+        )
+        rows, until_s = export.export(site, out, (start_s, end_s), zone, step, chosen)
+        print(f"Wrote {out}: {rows:,} validated results, up to {time_text(until_s)}")
+        return
     viewed = View(one_of("--view", view, list(View)))
     stats = some_of("--stat", stat, HISTORY_STATS)
     selection = Selection(check_confidence(confidence), kinds, stats, viewed, likely)
-    stepped = cast(Step, one_of("--step", step, get_args(Step)))
+    stepped = cast(Step, one_of("--step", step or "window", get_args(Step)))
     selection.check_step(stepped)
     scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), ALL_SCOPES)
     if raw and (scopes != ("sensor",) or stepped != "window"):
@@ -100,11 +119,11 @@ def command(
         extents = []
 
         def read() -> "Iterator[pa.Table]":
-            for export in exports:
+            for each in exports:
                 table = None
-                for table in export.tables(lambda: progress.advance(task)):
+                for table in each.tables(lambda: progress.advance(task)):
                     yield table
-                extents.extend([] if table is None else [export.extent()])
+                extents.extend([] if table is None else [each.extent()])
 
         tables = read()
         if labels:

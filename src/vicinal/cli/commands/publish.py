@@ -5,13 +5,14 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.commands.export import OUTAGE_S
+from vicinal.cli.commands.export import OUTAGE_S, ValidatedOption
 from vicinal.cli.progress import progress_bars
 
 
 def command(
     folder: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, or a reader's bundle.")],
     out: Annotated[str, typer.Option(metavar="DIR_OR_URL", help="A folder, or s3://BUCKET/PREFIX.")],
+    validated: ValidatedOption = False,
 ) -> None:
     """Bring static open data up to date: daily files, the last hour as GeoJSON, and a public page.
 
@@ -23,6 +24,7 @@ def command(
     from vicinal.opendata.publisher import Publisher
     from vicinal.quality.source import Published
     from vicinal.recording.tables.times import format_time
+    from vicinal.validated.files import ValidatedFiles
 
     chosen = settings.load(folder)
     with (
@@ -32,7 +34,7 @@ def command(
     ):
         source, task = Published(client), progress.add_task("Writing days", total=None)
         outcome = Publisher(folder, chosen, source).publish(
-            HoursAsRead(client, source, chosen, folder),
+            ValidatedFiles.open(folder) if validated else HoursAsRead(client, source, chosen, folder),
             store,
             lambda done, total: progress.update(task, completed=done, total=total),
         )

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.commands.export import OUTAGE_S, TIME_HELP
+from vicinal.cli.commands.export import OUTAGE_S, TIME_HELP, ValidatedOption
 from vicinal.cli.pipes import saved
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
@@ -30,10 +30,11 @@ def command(
     lden_hours: Annotated[
         str, typer.Option(metavar="D,E,N", help="When the day, the evening and the night begin.")
     ] = "7,19,23",
+    validated: ValidatedOption = False,
 ) -> None:
     """Write a period's means, exceedances, noise levels, alerts and outages, as CSV files and one page."""
     from vicinal.client import Client
-    from vicinal.core.bounds.spread import check_confidence
+    from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, check_confidence
     from vicinal.core.dates.zones import zone_of
     from vicinal.report.calendar import Calendar, DayParts
     from vicinal.report.limits import FILE
@@ -48,10 +49,18 @@ def command(
     check_folder(out)
     calendar = Calendar(start_s, min(end_s, time.time()), zone, DayParts.parse(lden_hours, "--lden-hours"))
     limits = saved(limits) if limits else (site / FILE if (site / FILE).exists() else None)
+    hours = None
+    if validated:
+        from vicinal.validated.files import ValidatedFiles
+        from vicinal.validated.readers import ReportHours
+
+        if confidence != CONFIDENCE_DEFAULT:
+            raise InputError("validated hours have only the bounds of 95%, so leave out --confidence")
+        hours = ReportHours(ValidatedFiles.open(site), zone)
     with Client.for_site(site, timeout_s=OUTAGE_S) as client, progress_bars() as progress:
         task = progress.add_task("Reading days", total=len(calendar.days))
         report = make_report(
-            client, calendar, check_confidence(confidence), limits, lambda: progress.advance(task)
+            client, calendar, check_confidence(confidence), limits, lambda: progress.advance(task), hours
         )
     report.write(out)
     print(*report.notes, f"Wrote {out / PAGE} and its CSV files, for {period_text(calendar)}.", sep="\n")

@@ -4,6 +4,7 @@ import gc
 import shutil
 import sys
 import tempfile
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -26,7 +27,7 @@ def command(
     """Query the archive, and print the answer as CSV.
 
     The views are windows and hours, with each result's newest version at 95%; sensors, with their labels;
-    places; and archive, whose complete_until says how far they reach.
+    places; archive, whose complete_until says how far they reach; and with a desk, validated.
     """
     if not find_spec("duckdb"):
         raise InputError("this needs DuckDB: pip install 'vicinal[sql]'")
@@ -38,23 +39,32 @@ def command(
     from vicinal.archive.sql.query import connected
     from vicinal.core.timing import time_text
     from vicinal.schema.csv import any_csv
+    from vicinal.site import paths
     from vicinal.site.site import Site
 
     gc.freeze()
     gc.enable()
     opened = Site.open(site)
-    contents = Contents.of(opened, _retractions_on_nodes(site, opened.id))
+    contents, more = None, {}
+    if (site / paths.DESK).exists() and "validated" in query.lower():
+        from vicinal.validated.files import ValidatedFiles
+        from vicinal.validated.readers import sql_source
+
+        more["validated"] = sql_source(partial(ValidatedFiles.open, site))
+    if opened.archive or not more:
+        contents = Contents.of(opened, _retractions_on_nodes(site, opened.id))
     # A query that meets damage midway must print no rows.
     with tempfile.TemporaryFile() as spool:
-        with connected(contents, opened) as database:
+        with connected(contents, opened, more) as database:
             if (answer := database.sql(query)) is not None:
                 spool.writelines(any_csv(answer.to_arrow_reader()))
         spool.seek(0)
         shutil.copyfileobj(spool, sys.stdout.buffer)
     sys.stdout.flush()
-    until_s = contents.complete_until_s()
-    reach = f"complete up to {time_text(until_s)}" if until_s else "not yet complete for any time"
-    print(f"The archive is {reach}.", file=sys.stderr)
+    if contents:
+        until_s = contents.complete_until_s()
+        reach = f"complete up to {time_text(until_s)}" if until_s else "not yet complete for any time"
+        print(f"The archive is {reach}.", file=sys.stderr)
 
 
 def _retractions_on_nodes(site: Path, site_id: str) -> list["Retraction"]:
