@@ -5,7 +5,7 @@ that replace them. The scripts were run at the commit that each file names, and 
 themselves have tests, but mostly no second reader. [judges.md](judges.md) covers their changes to the checkers, and
 [eased-checks.md](eased-checks.md) the checks that had been loosened. [limits-alerts.md](limits-alerts.md) lists the limits of alerts, with their twins.
 [lists-levels-and-restores.md](lists-levels-and-restores.md) judges the twins of starts and retractions.
-[alerts-second-reading.md](alerts-second-reading.md) judges the twins of alerts and bounds, and [expected-failures.md](expected-failures.md) classes every expected failure.
+[alerts-second-reading.md](alerts-second-reading.md) judges the twins of alerts and bounds, and [expected-failures.md](expected-failures.md) gives each limit and expected failure its kind and test.
 [broker-queues.md](broker-queues.md) judges the tests of brokers' queues, and the twins of running means. [late-fixes.md](late-fixes.md) tests the testers' last fixes.
 [last-fixes-and-limits.md](last-fixes-and-limits.md) tests those that followed, and judges each known loss and wrong answer.
 [datagrams.md](datagrams.md) reviews the profile of datagrams, and [packs-and-reads.md](packs-and-reads.md) tests packs, batched reads and installs.

@@ -1,7 +1,62 @@
-# The expected failures that are left
+# Known issues, limits and expected failures, each with its test
 
-A model tester listed them with `grep -rn xfail tests`, and read each. None is a loss or a wrong answer. [One that was added later is](last-fixes-and-limits.md#expected-failures).
-One was: nodes that all boot ten minutes fast run by that time. It now has a twin, a shutdown of ten minutes, in `tests/replication/test_clock.py`.
+A model went through them at 2d4e224f. Tests are in `tests/`, and `…` stands for part of a name.
+
+## Lines that were listed as losses or wrong answers
+
+Those on hubs and on bounds are left out. A limit's test has a harmless twin with the same inputs. The twins marked *new* are by this model. It read the others, which it did not write.
+
+| Line | Kind | Test |
+|---|---|---|
+| `hours` lacks the hour of a lost recut | Mended | `archive/test_lost_changes.py::…hour_of_a_lost_recut…` |
+| An old list, from another folder | Mended | `admin/test_staleness.py` |
+| An overflow that drops the oldest messages | Mended | `gateway/test_queues.py::…dropped_its_oldest_messages…` |
+| An overflow where clients are named by their user | Mended | `gateway/test_queues.py::…by_their_user` |
+| A bridge that is 1.1 to 1.5 times as fast as its devices | Mended | `gateway/test_inputs.py::…only_a_little_faster…` |
+| `temperature_age`, `"age": {"minutes": 30}`, dBC under `time_weighted_unit` | Mended. They were called limits, but are known words | `gateway/test_hints.py` |
+| An unknown word states a unit or a time | Limit, *new*. The two are one message. The line was untrue of `envelope.timestamp`, which waits unless it is under a minute old | `gateway/test_hints.py::…no_known_sign…` |
+| An old list, in the folder that made the edits | Limit, *new*. The files are equal | `admin/test_staleness.py::…is_the_wish_to_take_that_back` |
+| An overflow with no marks | Limit, *new*. The packets are equal, on Mosquitto | `gateway/test_queues.py::…without_marks_an_overflow…` |
+| An overflow of only what came before the will | Limit, *new*. The packets are equal, on RabbitMQ | `gateway/test_queues.py::…before_the_will…` |
+| A bridge that is no faster than its devices, or was not seen to go | Limits, *new*. The times are equal, in a model of the link. Under a tenth faster, the twin is a few more devices, and has no test of its own | `gateway/test_inputs.py::…kept_no_queue`, `…devices_that_slow_down` |
+| SQL gives retracted results | Limit | `archive/test_retractions.py::…same_input_as_with_none` |
+| An older folder gives up an archived change | Limit, below level 4. The refusal at level 4 had no test, and now has one with a stand-in for the floor | `archive/test_lost_changes.py::…like_one_that_lost_none`, `…wait_for_a_floor…` |
+| A gateway's fault opens an alert; a hazard follows the wiring | Limits | `alerts/test_updates.py::…the_same_reports_as…` |
+| An alert's newest step is out of reach | Limit | `alerts/test_gaps.py`, `test_recut_gaps.py::…the_same_blocks_as…` |
+| Frozen sensors | Limits | `screening/test_frozen.py::…the_same_reports_as…` |
+| A second `dark` opening | Limit. Both cases run, and are equal by construction | `alerts/test_stoppages.py::…ends_as_replaced…` |
+| `over` for 30 s after a hazard | Limit | `alerts/test_evaluator.py::…as_one_that_goes_on` |
+| All disks are lost; a rule or mute is missed | Limits | `node/test_twin_starts.py` |
+| A running mean counts | Limit | `partners/test_readings.py::…fast_sender`, `…looks_final…` |
+| Below level 4, the final mean gets 422 | Refusal, and the result is partial | `partners/test_readings.py::test_below_level_4…` |
+| A gateway goes back to 0.4.0.dev1; nodes of 0.4.0.dev2 give up a change | Bugs of released code, under their own heading. The manual allows a gateway only one step back | None |
+
+## The limits in the guarantees
+
+Each row has a test of its case. Where the twin is "the same run", the test's input is also the harmless case's, and no second run is compared with it.
+
+| Case | Test | Twin |
+|---|---|---|
+| A gateway is cut off while its nodes are replaced | `admin/test_stragglers.py` | The same run: a dead gateway |
+| An old cell is cut off at a recut | `alerts/test_recut_gaps.py` | Compared |
+| One replica down and one restarted; a power cut in a recut | [Two tests](one-down-one-restarted.md) | The same run, which is the harmless one |
+| Two replicas lose their disks | `replication/test_recovery.py::…only_with_two_disks…` | None. It is outside the fault model |
+| A gateway crashes, or a queue overflows | `gateway/test_queues.py` | Compared, for queues |
+| Two disks each have a reading | `gateway/test_revision.py::…keeps_its_larger_part…` | The same run |
+| Both holders of an ending are gone | `alerts/test_gaps.py` | Compared |
+| An unannounced bridge | `gateway/test_inputs.py::…unannounced_bridge…` | The same run |
+| A jump while a gateway is stopped | `gateway/test_leaps.py::…looks_like_a_backlog` | The same run |
+| Every machine starts with one wrong time | `replication/test_clock.py::…hear_the_same…` | Compared |
+| A restamped copy | `gateway/test_revision.py::…its_next_reading` | The same run |
+| Four gateways fail alike; a small fault | `alerts/test_fleets.py::…taken_for_the_air` | Compared, *new*; the same run |
+| A fire among silent sensors | `alerts/test_fleets.py::…outage_with_no_fire` | Compared |
+| Four kinds of unseen event | `estimator/test_limits.py` | Compared |
+| Two nodes that were given up meet | `replication/test_rebuild_simulation.py` | The same run |
+| Two nodes miss a revocation | `node/test_revocation.py::…admit_its_holder…` | The same run |
+
+## Expected failures
+
+`grep -rn xfail tests` lists them. None is a loss or a wrong answer.
 
 | Test, in `tests/` | Class | What happens |
 |---|---|---|

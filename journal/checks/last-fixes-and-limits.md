@@ -45,7 +45,7 @@ These are the entries of `docs/known-issues.md`, but for those on bounds. A limi
 
 ## Expected failures
 
-Twenty tests have one. All but the live one were run, and still fail. [The earlier list](expected-failures.md) classes nineteen rightly, as delays, refusals or costs.
+Twenty tests have one. All but the live one were run, and still fail. [The list](expected-failures.md#expected-failures) classes nineteen rightly, as delays, refusals or costs.
 **The twentieth is a wrong answer:** in `estimator/test_source_shapes.py`, a district's bound misses a flat source and a sudden one. Neither case has a twin in a test.
 
 ## The bench's stall
