@@ -4,7 +4,9 @@ A model went through them at 2d4e224f. Tests are in `tests/`, and `…` stands f
 
 ## Lines that were listed as losses or wrong answers
 
-Those on hubs and on bounds are left out. A limit's test has a harmless twin with the same inputs. The twins marked *new* are by this model. It read the others, which it did not write.
+Those on hubs and on bounds are left out. A limit's test has a harmless twin with the same inputs. The twins marked *new* are by this model, which read the others.
+A second model read and ran those of the first table, and accepted all but one: Mosquitto counts all its clients' drops under `$SYS`, so without marks the inputs are equal only if that is forbidden too.
+That count cannot say whose they were. So every queue of 10 or more that no mark checked now gets the notice, where it took 100.
 
 | Line | Kind | Test |
 |---|---|---|

@@ -196,10 +196,11 @@ def test_a_former_queue_that_waits_for_want_of_a_proof_is_named(centre, tmp_path
         (True, 50, 45, None),
         (True, 50, 80, queues.OVERFLOWED),
         (True, 5000, 1200, None),
+        (False, 50, 80, None),
         (False, 1000, 900, None),
         (False, 1000, 1200, queues.UNCHECKED),
     ],
-    ids=["room", "full", "raised limit", "room and no marks", "full and no marks"],
+    ids=["room", "full", "raised limit", "low limit and no marks", "room and no marks", "full and no marks"],
 )
 def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
     centre, tmp_path, marks, limit, sent, cause
@@ -334,7 +335,7 @@ def test_a_queue_that_dropped_only_what_came_before_the_will_is_like_devices_tha
 
 @needs_mosquitto
 def test_without_marks_an_overflow_is_like_devices_that_sent_less(tmp_path, packets):
-    """A limit, but for the notice that asks for marks."""
+    """A limit: both get the notice that asks for marks. This broker forbids `$SYS` too."""
     messages, seen = dated(150), []
 
     async def story(centre, broker, sent):

@@ -10,7 +10,7 @@ from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.interpreter import Interpreter
 from vicinal.gateway.inputs.mqtt_link import IN_FLIGHT_MAX, Connection, Link
 from vicinal.gateway.inputs.prober import LOOK_S, STEP_S, Prober
-from vicinal.gateway.inputs.queues import LEAST_LIMIT, Queue
+from vicinal.gateway.inputs.queues import SHORTEST, Queue
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.subscription import Session, Subscriptions
 
@@ -84,7 +84,7 @@ class QueueWatch:
         if not connection.is_judged and (length := connection.freshness.backlog) is not None:
             connection.is_judged = True
             self.queue.seemed_to_hold(length - connection.repeats)
-            if length >= LEAST_LIMIT and not self._link.may_mark:
+            if length >= SHORTEST and not self._link.may_mark:
                 text = f"kept about {length} messages, and may have dropped others if that is its limit"
                 self._advise_marks("unchecked", text)
 

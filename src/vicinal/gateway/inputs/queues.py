@@ -1,4 +1,4 @@
-"""Names what a broker may have lost of a session's messages. No broker says that it has dropped any."""
+"""Names what a broker may have lost of a session's messages. No broker says whose it has dropped."""
 
 import time
 
