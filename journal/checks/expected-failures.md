@@ -58,11 +58,11 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 
 ## Expected failures
 
-`grep -rn xfail tests` lists them. None is a loss or a wrong answer.
+`grep -rn xfail tests` lists them. Only the first, on hubs, is a wrong answer.
 
 | Test, in `tests/` | Class | What happens |
 |---|---|---|
-| `alerts/test_corrections.py::test_a_hazard_in_a_missed_minute_is_told_within_30_s` | Delay | A correction waits for the next block |
+| `hub/test_twins.py::test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first` | **Wrong answer** | The reading counts in two windows |
 | `alerts/test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started` | Delay | The verdict is `undecided` for up to three windows |
 | `alerts/test_recut_gaps.py::test_a_new_cell_can_end_alerts_though_that_window_never_comes` | Delay | An all-clear waits for 30 windows |
 | `alerts/test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | Delay | The repeat waits for a majority, and the watchdog has stopped. The next test is its twin |
@@ -82,4 +82,12 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 | `replication/test_stalls.py::test_a_backlog_that_takes_20_seconds_to_come_is_in_the_first_blocks` | Delay | Missed windows are first estimated, and exact in a later version |
 | `site/test_soundness.py::test_a_change_is_made_after_a_node_of_the_last_release_has_voted_for_an_unusable_one` | Refusal | Later changes are refused with an error. It needs a signed change that `apply` never makes |
 
-The two in `test_steps.py` come nearest to a wrong answer, since an alert or an all-clear may never come. What is published there is true, and the README lists both.
+The two in `test_steps.py` come nearest to a wrong answer, since an alert or an all-clear may never come. What is published there is true.
+
+## Runs
+
+| Check | Commit | Result |
+|---|---|---|
+| The outside scripts of these bugs, and their controls | 2d4e224f | 12 of 12, and 12 of 12 |
+| `gateway/test_queues.py` and `test_retained.py`, on Mosquitto and RabbitMQ | 2d4e224f, and with the lower threshold of the notice | Six runs, and then ten. Each passed, with one test skipped |
+| `web/test_known.py`, in a browser | 2d4e224f | 13 of 13 |
