@@ -74,5 +74,6 @@ At 12,000 devices of two kinds, on two busy cores that three nodes shared. Each 
 | `devices`, `air` or a first `publish`, over four hours | 9 to 13 s |
 | A void, until `/v1/validated` has it | 7 s |
 
-The last two are mostly the nodes' time: they sum the newest span from its blocks at each request, at 0.1 s a window here. With 300 s windows that span has up to 30 hours.
+The last two were mostly the nodes' time: they sum the newest span from its blocks at each request, which took 5.4 s of CPU for 48 windows. With 300 s windows that span has up to 30 hours,
+so a read neared its deadline. Three quarters went on packing tallies at Zstandard's level 16, only to unpack them. At level 1 it takes 1.4 s.
 The correction's 180 days were the worst of the client's costs, so older days now screen only the sensors at stations, which changes no answer.

@@ -56,7 +56,7 @@ class HourSource:
             require_windows(self._evicted.get(span), self._spans[span][1])
             first, end = max(extents[0][0], span * SPAN), min(extents[-1][1], (span + 1) * SPAN)
             runs, cuts = self._cache.runs([scope], first, end), [first for first, _ in extents]
-            file = tallies.Reader.of(tallies.write("", scope, runs, cuts), "")
+            file = tallies.for_one_read(scope, runs, cuts)
         return Source(file, [self._catalog.index(self._cell, part.configuration) for part in file.parts])
 
     def spans_over(self, first: int, end: int) -> list[int]:

@@ -112,7 +112,7 @@ def _tallies_before(end: int, span: ArchivedSpan, hour_s: int) -> Callable[[str]
     cuts = cuts_of(span.manifest.span, span.indexes[0].layout.timing)
 
     def made(scope: str) -> hours.Source:
-        file = tallies.Reader.of(tallies.write(scope, scope, runs, cuts), scope)
+        file = tallies.for_one_read(scope, runs, cuts)
         return hours.Source(file, [run.index for run in runs])
 
     return made

@@ -35,7 +35,7 @@ STEP_VALUES, STEP_TALLIES = 100_000, 20_000
 """Rows times windows, and rows times pieces, that are summed at once."""
 FIRST_READ_BYTES = 32 << 10
 ZSTD_LEVEL = 16
-"""Tallies are kept for years, and this is a small part of the work of making them."""
+"""For tallies that are kept, as they may be for years."""
 EXTREMES = 4
 """The room for gaps is not stored, since it follows from a part's configuration."""
 _PREFIX = struct.Struct("<8sII")
@@ -108,7 +108,12 @@ def write(label: str, scope: str, runs: Sequence[Run], cuts: Sequence[int]) -> b
     return file_of(label, [_draft(run, scope, cuts) for run in runs])
 
 
-def file_of(label: str, drafts: Sequence[Draft]) -> bytes:
+def for_one_read(scope: str, runs: Sequence[Run], cuts: Sequence[int]) -> "Reader":
+    """As `write`, for tallies that are not kept, and so are packed quickly."""
+    return Reader.of(file_of(scope, [_draft(run, scope, cuts) for run in runs], zstd_level=1), scope)
+
+
+def file_of(label: str, drafts: Sequence[Draft], zstd_level: int = ZSTD_LEVEL) -> bytes:
     body, parts = bytearray(), []
     for configuration, pieces, views, slices in drafts:
         chunk_rows = min(max(CHUNK_TALLIES // len(pieces), 1), CHUNK_ROWS_MAX)
@@ -118,7 +123,8 @@ def file_of(label: str, drafts: Sequence[Draft]) -> bytes:
             bits = flat.reshape(len(views), -1, len(pieces), flat.shape[1])
             bits[1:] ^= bits[0]
             for view, each in zip(views, bits, strict=True):
-                for chunk in (_packed(each[at : at + chunk_rows]) for at in range(0, len(each), chunk_rows)):
+                for at in range(0, len(each), chunk_rows):
+                    chunk = _packed(each[at : at + chunk_rows], zstd_level)
                     chunks[view] += _RANGE.pack(len(body), len(chunk), zlib.crc32(chunk))
                     body += chunk
         parts.append(Part(configuration, pieces, chunk_rows, {v: bytes(c) for v, c in chunks.items()}))
@@ -228,7 +234,7 @@ def _flat(tally: Tally) -> Floats:
     return np.hstack([tally.extremes[:, :EXTREMES], *(tally.limbs + 0.0)])  # No minus zero.
 
 
-def _packed(bits: NDArray[Any]) -> bytes:
+def _packed(bits: NDArray[Any], zstd_level: int) -> bytes:
     """The number of columns that are not all zero, their places, and then their planes of bytes."""
     columns = bits.reshape(-1, bits.shape[-1]).T
     used = np.flatnonzero(columns.any(axis=1))
@@ -236,7 +242,7 @@ def _packed(bits: NDArray[Any]) -> bytes:
         return b""
     planes = np.ascontiguousarray(columns[used], "<u8").view(np.uint8).reshape(len(used), -1, 8)
     head = np.array([len(used), *used], "<u2").tobytes()
-    return zstandard.compress(head + planes.transpose(0, 2, 1).tobytes(), ZSTD_LEVEL)
+    return zstandard.compress(head + planes.transpose(0, 2, 1).tobytes(), zstd_level)
 
 
 class Reader:
