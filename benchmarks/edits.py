@@ -3,7 +3,7 @@
     python -m benchmarks.edits DIR --sensors 200000 [--hubs] [--edits 2000] [--install OTHER/.venv/bin]
 
 Every sensor has a label, and one in four a gain. Three nodes run, and no gateway. A release without
-`apply --changes` is given the whole list. The many edits are written to the folder, and the nodes fetch none.
+`apply --changes` is given the whole list. The many edits are written to the folder.
 """
 
 import argparse
@@ -17,9 +17,20 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cache
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
+
+from vicinal.admin.dating import empty_edit
+from vicinal.core.sensors.labels import Labels
+from vicinal.site.auth.ca import Authority
+from vicinal.site.differences import Differences, MutesDelta, cell_deltas
+from vicinal.site.edited_list import city_of_rows, list_delta
+from vicinal.site.parts import part_delta
+from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
+from vicinal.site.site import Site
 
 KINDS = "pm25", "temperature", "humidity", "noise"
 COLUMNS = "sensor_id", "gateway_id", "district_id", "kind", "lat", "lon", "gain", "owner"
@@ -86,22 +97,21 @@ class Bench:
             for each in running:
                 each.wait()
 
-    def time_the_rest(self, label: str) -> None:
-        """The first start is not timed, as it copies the folder's edits to the nodes' data."""
-        with self.nodes() as first_s:
-            time.sleep(25)
-        starts, bundles, exports = [], [], []
-        for _ in range(3):
-            shutil.rmtree(out := self.root / "bundle", ignore_errors=True)
-            bundles.append(self.run("bundle", self.site, "--node", "n1", "--out", out)[0])
-            with self.nodes() as start_s:
-                starts.append(start_s)
-                time.sleep(25)
-                period = "--from", int(time.time()) - 30, "--to", int(time.time()) - 20
-                exports.append(self.run("export", self.site, "--out", self.root / "out.parquet", *period)[0])
-        figures = {"first start": [first_s], "start": starts, "bundle": bundles, "export": exports}
-        said = (f"{name} {', '.join(f'{s:.2f}' for s in each)} s" for name, each in figures.items())
-        print(f"{label}: {'; '.join(said)}; plans {bytes_in(self.site / 'plans'):,} bytes", flush=True)
+    def timed(self) -> dict[str, float]:
+        shutil.rmtree(out := self.root / "bundle", ignore_errors=True)
+        found = {"bundle": self.run("bundle", self.site, "--node", "n1", "--out", out)[0]}
+        with self.nodes() as found["start"]:
+            time.sleep(30)
+            period = "--from", int(time.time()) - 30, "--to", int(time.time()) - 20
+            found["export"] = self.run("export", self.site, "--out", self.root / "out.parquet", *period)[0]
+        return found
+
+
+def compare(benches: dict[str, Bench]) -> None:
+    """In turn. The first start is on empty disks, to which it copies the folder's edits."""
+    for label, bench in [*benches.items()] * 4:
+        said = ", ".join(f"{name} {took_s:.2f} s" for name, took_s in bench.timed().items())
+        print(f"{label}: {said}; plans {bytes_in(bench.site / 'plans'):,} bytes", flush=True)
 
 
 def _is_ready(port: int) -> bool:
@@ -123,6 +133,57 @@ def add_one_by_one(bench: Bench, rows: list[dict[str, object]]) -> None:
             time.sleep(10)
 
 
+def edit_many(bench: Bench, count: int) -> None:
+    """They add, move, calibrate and retire by turns, each at another gateway and in a past window of its own.
+
+    To save the half second of `work_out`, each is compared with only that gateway's part of the list.
+    """
+    site, sign = Site.open(bench.site), Authority.load(bench.site).sign
+    plan, random, first = site.plans[0], np.random.default_rng(2), site.timing.window_at(time.time()) - count
+    gains, labels_in = {each.sensor: each for each in plan.calibrations}, cache(plan.labels.of_sensors)
+    for at, gateway in enumerate(random.choice(plan.sensors.gateway_ids, count, replace=False).tolist()):
+        rows, old = plan.sensors.rows_of(gateway), site.newest
+        row = next(each for each in rows if each.id in gains)
+        others, gain = [each for each in rows if each is not row], gains[row.id]
+        edited, calibrations = [
+            ([*rows, replace(row, id=f"new-{at}")], (gain, replace(gain, sensor=f"new-{at}"))),
+            ([*others, replace(row, lat=row.lat + 1e-4)], (gain,)),
+            (rows, (replace(gain, gain=1.25),)),
+            (others, ()),
+        ][at % 4]
+        before, after = (
+            Labels.of(
+                city_of_rows(own),
+                ["owner"],
+                (labels_in(each.district).get((each.id, each.kind), {"": "new"}).values() for each in own),
+            )
+            for own in (rows, edited)
+        )
+        retired = {} if calibrations else {row.id: row.district}
+        deltas = {
+            "city": list_delta(old.sensors, city_of_rows(edited), [gateway]),
+            "corrections": part_delta("corrections", (gain,), calibrations),
+            "labels": part_delta("labels", before, after),
+            "retired": part_delta("retired", {}, retired) if "retired" in old.parts else None,
+        }
+        cells = [
+            replace(cell, sensors=cell.sensors + len(edited) - len(rows))
+            if row.district in cell.districts
+            else cell
+            for cell in old.cells
+        ]
+        parts = {name: delta for name, delta in deltas.items() if delta and delta.rows}
+        header = replace(
+            empty_edit(site, site.timing.start_s(first + at - 1)),
+            cells=[],
+            nodes=(),
+            settings=None if at else site.shared,
+            differences=Differences(old.name, cell_deltas(old.cells, cells), MutesDelta((), ()), parts, True),
+        )
+        packed = pack_configuration(header, Contents(retired=None if deltas["retired"] else retired), sign)
+        site.extend([Configuration.read(write_packed(bench.site, packed), old)])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("root", type=Path)
@@ -137,7 +198,9 @@ def main() -> None:
     options += ["--hubs", "127.0.0.1:8441,127.0.0.1:8442"] if given.hubs else []
     bench.run("init", bench.site, "--sensors", write(given.root / "list.csv", rows), *options)
     if given.edits:
-        bench.time_the_rest("fresh")
+        fresh = Bench(shutil.copytree(bench.site, given.root / "fresh" / "site").parent, given.install)
+        edit_many(bench, given.edits)
+        compare({"fresh": fresh, "edited": bench})
     add_one_by_one(bench, rows)
 
 

@@ -28,7 +28,7 @@ from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.grants import Role
 from vicinal.site.auth.signatures import Sign
-from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
+from vicinal.site.plan import Configuration, Contents, write_packed
 from vicinal.site.site import Site
 from vicinal.testing.chaos import city
 from vicinal.testing.chaos.cluster import Cluster
@@ -42,7 +42,7 @@ def change_of(site: Site, day: int, now_s: float, sign: Sign) -> bytes:
         request = Request(lambda _: Contents(swapped))
     mute = Mute("sensor", sensors.sensor_ids[1 + day % (len(sensors) - 1)], "a test", now_s, now_s + DAY_S)
     change = work_out(site, request, site.shared, replace(site.shared, mutes=(mute,)), now_s)
-    return pack_configuration(dated_header(site, change, None, now_s), change.contents, sign)
+    return change.packed(dated_header(site, change, None, now_s), site.newest, sign)
 
 
 async def pass_days(site: Site, days: range, first_s: float) -> None:

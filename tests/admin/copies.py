@@ -13,7 +13,7 @@ from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.node.messages.cluster import News
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import name_of, pack_configuration, write_packed
+from vicinal.site.plan import name_of, write_packed
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import read_settings, write_settings
 from vicinal.site.site import Site
@@ -59,7 +59,7 @@ class Operator:
         change = apply._describe(site, asked := Request(**request), everyone, said.append)
         if change and not asked.dry_run:
             header = dated_header(site, change, asked.lead_s, self.now_s)
-            packed = pack_configuration(header, change.contents, Authority.load(folder).sign, change.patch)
+            packed = change.packed(header, site.newest, Authority.load(folder).sign)
             staleness.note_applied(site, asked, name_of(packed))
             for place in (folder, self.data / paths.LEARNED) if decided else ():
                 write_packed(place, packed)

@@ -41,7 +41,7 @@ def decide(site, first_window, city=None, folder=None, **options):
 
 def write(site, first_window, change, folder=None, made_s=0.0):
     header = change.header(site, first_window, made_s)
-    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign, change.patch)
+    packed = change.packed(header, site.newest, Authority.load(site.path).sign)
     checked_header(packed, site.newest, site.path)
     check_usable(packed, site, site.newest.number)
     site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])

@@ -1,6 +1,7 @@
 """`apply --changes`, and the batches that it is made of."""
 
 import csv
+import gc
 from random import Random
 
 import pytest
@@ -44,6 +45,7 @@ SITES = {
 class Editor(Operator):
     def __init__(self, root, monkeypatch, sort="gateways", districts=None, text=None, **options):
         self.root = root
+        monkeypatch.setattr(gc, "disable", lambda: None)
         (root / "first.csv").write_text(text or listed(SITES[sort]))
         given = self.read(root / "first.csv", DEFAULT_KINDS)
         contents = Contents(given.city, None, given.calibrations, districts, labels=given.labels)

@@ -19,12 +19,14 @@ from vicinal.node.cluster.fence_file import write_acceptor
 from vicinal.recording.sensors import write_sensors
 from vicinal.replication.reconfiguration.messages import AcceptorState
 from vicinal.replication.store import Value, Vote
+from vicinal.site.edited_list import EditedList
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
 PATCH_EVERY_EDIT = """
-from vicinal.site import sensor_file
+from vicinal.site import sensor_file, shrinking
+shrinking.ROWS_MAX = 0
 sensor_file.PATCH_FROM_SENSORS, sensor_file.PATCH_SHARE_MAX = 0, 10
 """
 
@@ -66,7 +68,8 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier,
 
     assert "This is an edit" in tier.apply(rows, "--dry-run")
     assert "applies from" in tier.apply(rows)
-    assert (tier.site.newest.sensor_file.base is not None) == patched
+    assert (tier.site.newest.sensor_file.stored.base is not None) == patched
+    assert isinstance(tier.site.newest.sensor_file, EditedList) != patched
     processes -= {child.pid for child in psutil.Process(tier.processes["n1"].pid).children()}
     tier.kill("n1")
     tier.watch()

@@ -97,7 +97,7 @@ def test_patches_answer_as_the_plain_list_and_hold_only_what_changed(
         assert edit.gateways == {row[1] for row in before ^ after}
         for part, whole in (edit.before, before), (edit.after, after):
             assert {row for row in whole if row[0] in ids} <= set(rows_of(part)) <= whole
-        file = stored(folder / "patch", file.open().patch_for(city, edit.gateways), base=base)
+        file = stored(folder / "patch", file.patch_for(city, edit.gateways), base=base)
         check_answers(file.open(), city)
 
 

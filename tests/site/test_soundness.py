@@ -121,7 +121,8 @@ def test_an_unusable_header_is_refused(site, spoil):
 def test_an_unusable_patch_is_refused(site, monkeypatch):
     monkeypatch.setattr(sensor_file, "PATCH_FROM_SENSORS", 1)
     change = proposed(site, column(site.newest.city, "lat", 50.001).city)
-    header, patch = change.header(site, 9), change.patch
+    header, edit = change.header(site, 9), change.list_edit
+    patch = site.newest.sensor_file.patch_for(edit.city, edit.gateways)
     check_usable(pack_configuration(header, change.contents, None, patch), site, site.newest.number)
     spoiled = with_columns(patch, city=column(patch.city, "kind", 29).city)
     with pytest.raises(InputError, match="no known kind"):

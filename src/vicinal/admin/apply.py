@@ -45,7 +45,6 @@ from vicinal.site.plan import (
     Cell,
     Configuration,
     name_of,
-    pack_configuration,
 )
 from vicinal.site.provisioning import enrolment
 from vicinal.site.rebuilding import beyond_healing
@@ -176,7 +175,7 @@ async def _make(
         header = dated_header(
             site, change, request.lead_s, agreed_now_s(await ask_news(client, list(acceptors)))
         )
-        packed = pack_configuration(header, change.contents, client.authority.sign, change.patch)
+        packed = change.packed(header, site.newest, client.authority.sign)
         staleness.note_applied(site, request, name_of(packed))
         if request.on_offer:
             request.on_offer(name_of(packed))

@@ -30,6 +30,7 @@ from vicinal.core.timing import DAY_S
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, NeedsRecut, cut_cells, edited_cells, retired_after, with_departed
 from vicinal.site.list_edit import ListEdit
+from vicinal.site.list_history import sensors_ever
 from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, place_lists
 from vicinal.site.provisioning.create import check_city, check_contents
@@ -148,7 +149,6 @@ def work_out(
         lines,
         stale_s=stale_s,
         list_edit=edit,
-        patch=old.sensors.patch_for(edit.city, edit.gateways) if edit and relisted and not because else None,
         pool=None if pool == old.pool else pool,
     )
 
@@ -221,11 +221,10 @@ def _checked_list(
 
 def _check_settings(site: Site, request: Request, old: SharedSettings, new: SharedSettings) -> None:
     """Refuses changes that would misread stored data, or delete history as a side effect."""
-    lists = {each.listed_in: each for each in site.configurations}.values()
     for before in old.kinds:
         after = new.kinds.by_name.get(before.name, before)
         changed = (before.unit, before.averaging) != (after.unit, after.averaging)
-        if changed and any(before.code in each.sensors.whole().kind for each in lists):
+        if changed and any(before.code in each.kind for each in sensors_ever(site.configurations)):
             raise InputError(
                 f"the unit and averaging of {before.name} cannot change once sensors have had it; "
                 "define a new kind instead"
@@ -245,9 +244,14 @@ def _with_earlier(
 ) -> tuple[SensorCalibration, ...]:
     """The new calibrations, plus each sensor's old ones that have begun and precede its first new one."""
     begins: dict[tuple[str, int], float] = {}
-    for each in sorted(new):
+    dated = {each.sensor for each in new if each.from_s}
+    for each in sorted(each for each in new if each.sensor in dated):
         begins.setdefault((each.sensor, each.kind), each.from_s)
     kept = [
-        each for each in old if each.from_s <= now_s and each.from_s < begins.get((each.sensor, each.kind), 0)
+        each
+        for each in old
+        if each.sensor in dated
+        and each.from_s <= now_s
+        and each.from_s < begins.get((each.sensor, each.kind), 0)
     ]
     return tuple(sorted([*kept, *new]))

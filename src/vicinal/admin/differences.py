@@ -13,7 +13,7 @@ from vicinal.core.sensors.traits import COLUMNS as TRAITS
 from vicinal.core.sensors.traits import reading_types
 from vicinal.core.settings.configuration import SensorCalibration, SharedSettings
 from vicinal.site.list_edit import ListEdit
-from vicinal.site.sensor_file import Sensors
+from vicinal.site.sensors import Sensors
 
 NAMED_MAX = 5
 Found = dict[str, Collection[str]]
@@ -73,6 +73,8 @@ def of_labels(old: Labels, new: Labels) -> Found:
 
 
 def of_calibrations(old: Sequence[SensorCalibration], new: Sequence[SensorCalibration]) -> Found:
+    differing = {each.sensor for each in set(old).symmetric_difference(new)}
+    old, new = ([each for each in some if each.sensor in differing] for some in (old, new))
     calibrations = (
         _by_sensor([plain for each in some if (plain := _calibration(each))]) for some in (old, new)
     )

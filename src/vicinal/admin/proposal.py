@@ -7,11 +7,12 @@ import msgspec
 
 from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.settings.configuration import SharedSettings
+from vicinal.site.auth.signatures import Sign
 from vicinal.site.list_edit import ListEdit
-from vicinal.site.plan import Cell, Contents, Header
+from vicinal.site.plan import Cell, Configuration, Contents, Header, pack_configuration
 from vicinal.site.pool import Pool
-from vicinal.site.sensor_file import Patch
 from vicinal.site.settings import Node
+from vicinal.site.shrinking import shrunk
 from vicinal.site.site import Site
 
 
@@ -35,9 +36,17 @@ class Change:
     pool: Pool | None = None
     """None if it stays as it is."""
     list_edit: ListEdit | None = None
-    patch: Patch | None = None
-    """What to store in place of `contents.city`."""
     former_archive: ArchiveSettings | None = None
+
+    def packed(self, header: Header, old: Configuration, sign: Sign | None) -> bytes:
+        """As small as the site's level allows. `header` is its own, with a date."""
+        header, contents = shrunk(header, self.contents, old, edit := self.list_edit)
+        patch = (
+            old.sensor_file.patch_for(edit.city, edit.gateways)
+            if edit and header.edit and contents.city
+            else None
+        )
+        return pack_configuration(header, contents, sign, patch)
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(

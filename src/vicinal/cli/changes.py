@@ -1,5 +1,6 @@
 """`vicinal apply --changes`"""
 
+import gc
 from collections import Counter
 from collections.abc import Sequence
 from functools import cache, partial
@@ -18,6 +19,7 @@ def apply_changes(
     site: Site, path: Path, encoding: str | None, columns: Sequence[str | None], options: Request
 ) -> bool:
     """Prints an answer for each row. Returns whether none was refused."""
+    gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
 
     @cache

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -46,6 +46,9 @@ from vicinal.schema.text import some_of
 
 GROUP_ROWS = 500_000
 FEW_IDS = 20
+FEW_LISTS = 3
+"""If a cell has had more, only those of the period are fetched, and one of all its sensors ever."""
+LISTS_KEPT = 32
 THREADS = 2
 PERIOD_S_MAX = {step: length_s + HOUR_S for step, length_s in STEP_S.items()} | {"window": 0, "hour": HOUR_S}
 """How far past the range's end a period that starts within it can reach."""
@@ -87,8 +90,9 @@ class Export:
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
         site = confirmed_cells(client)
         self._client, self._choice = client, choice
-        self._traits = cache(_traits_of)
-        self._index = cache(self._fetch_index)
+        self._traits = lru_cache(LISTS_KEPT + FEW_LISTS * len(site.cells))(_traits_of)
+        self._index = lru_cache(LISTS_KEPT + FEW_LISTS * len(site.cells))(self._fetch_index)
+        self._has_ever = site.ever
         self._calibrations = cache(self._fetch_calibrations)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
@@ -182,9 +186,12 @@ class Export:
     def _get(self, path: str, answer: type[T]) -> T:
         return msgspec.json.decode(self._client.transport.get(path).body, type=answer)
 
-    def _fetch_index(self, cell: str, configuration: int, only: Sequence[str] = ()) -> Index:
-        """Fetches a cell's sensors. With `only`, it has just those, and so does not fit the cell's blocks."""
-        listed = self._get(f"/v1/cells/{cell}?configuration={configuration}{named(only)}", CellSensors)
+    def _fetch_index(
+        self, cell: str, configuration: int, only: Sequence[str] = (), ever: bool = False
+    ) -> Index:
+        """Fetches a cell's sensors. With `only` or `ever`, it does not fit the cell's blocks."""
+        query = f"configuration={configuration}{named(only)}{'&ever=true' if ever else ''}"
+        listed = self._get(f"/v1/cells/{cell}?{query}", CellSensors)
         sensors, kinds = listed.sensors, Kinds(tuple(listed.kinds))
         codes = np.array([kinds.by_name[kind].code for kind in sensors.kind], np.uint8)
         places = np.array(sensors.lat), np.array(sensors.lon)
@@ -199,9 +206,28 @@ class Export:
         ids = self._choice.ids
         if scope == "district" and ids and set(ids).isdisjoint(cell.districts):
             return []
-        if scope == "sensor" and 0 < len(ids) <= FEW_IDS:
-            return [self._index(cell.id, number, tuple(ids)) for number in cell.sensor_lists]
-        return [self._index(cell.id, number) for number in cell.sensor_lists]
+        if self._has_many_lists(cell):
+            return [self._index(cell.id, cell.sensor_lists[-1], self._only(scope), True)]
+        return [self._index(cell.id, number, self._only(scope)) for number in cell.sensor_lists]
+
+    def _only(self, scope: str) -> tuple[str, ...]:
+        return tuple(self._choice.ids) if scope == "sensor" and len(self._choice.ids) <= FEW_IDS else ()
+
+    def _has_many_lists(self, cell: CellInfo) -> bool:
+        return self._has_ever and len(cell.sensor_lists) > FEW_LISTS
+
+    def _ids_of(self, cell: CellInfo, scope: str, first: int) -> list[str]:
+        """The cell's chosen ones. If whole blocks are to be read, those of one window will do."""
+        choice = self._choice
+        if self._has_many_lists(cell) and choice.step == "window" and not choice.ids and scope != "place":
+            due = cell.sensor_lists[max(bisect_right(cell.sensor_lists_from, first) - 1, 0)]
+            ids = list(dict.fromkeys(self._index(cell.id, due, ()).ids[scope]))
+            if scope == "district" or len(ids) > FEW_IDS:
+                return ids
+        indexes = self._indexes(cell, scope)
+        if choice.ids:
+            return [name for name in dict.fromkeys(choice.ids) if any(i.has(scope, name) for i in indexes)]
+        return list(dict.fromkeys(name for index in indexes for name in index.ids[scope]))
 
     def _fetch_calibrations(self, cell: str, configuration: int) -> tuple[SensorCalibration, ...]:
         return tuple(self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors).calibrations)
@@ -212,14 +238,7 @@ class Export:
             return
         spans = set(self._counts(cell, first, end))
         for scope in sorted(choice.scopes):
-            indexes = self._indexes(cell, scope)
-            wanted = choice.ids or (name for index in indexes for name in index.ids[scope])
-            ids = [
-                name
-                for name in dict.fromkeys(wanted)
-                if not choice.ids or any(i.has(scope, name) for i in indexes)
-            ]
-            if ids:
+            if ids := self._ids_of(cell, scope, first):
                 yield _Part(cell, scope, ids, first, end, spans)
 
     def _window_jobs(self, parts: list[_Part]) -> Iterator[Job]:
@@ -241,6 +260,8 @@ class Export:
             return len(part.cell.sensor_lists) > 1
         if not (self._choice.traits and part.scope == "sensor"):
             return False
+        if self._has_many_lists(part.cell):
+            return True
         cities = [index.layout.city for index in self._indexes(part.cell, part.scope)]
         return len({(*city.sensor_ids, city.kind.tobytes(), city.traits.tobytes()) for city in cities}) > 1
 
@@ -272,7 +293,8 @@ class Export:
         query |= {"raw": True} if choice.raw else {}
         query |= {"likely": True} if choice.selection.likely else {}
         dated = self._lists_differ(parts[0]) if len(parts) == 1 else choice.coordinates or choice.traits
-        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope, dated)]
+        period = (start_s, end_s + PERIOD_S_MAX[choice.step]) if dated else None
+        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope, period)]
         changes = sorted({window for window, _ in lists})
         for table in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
@@ -284,10 +306,20 @@ class Export:
                 wanted &= scope != "sensor" or _places(table, scope, indexes) >= 0
                 yield self._finished(table.filter(wanted), scope, indexes)
 
-    def _dated_indexes(self, cell: CellInfo, scope: str, dated: bool) -> list[tuple[int, Index]]:
+    def _dated_indexes(
+        self, cell: CellInfo, scope: str, period: tuple[float, float] | None
+    ) -> list[tuple[int, Index]]:
         """Each list with its first window, or with zero where it does not matter which list has an id."""
-        dates = cell.sensor_lists_from if dated else []
-        return list(zip(dates or itertools.repeat(0), self._indexes(cell, scope), strict=False))
+        indexes, dates = self._indexes(cell, scope), cell.sensor_lists_from if period else []
+        if not (period and indexes and self._has_many_lists(cell)):
+            return list(zip(dates or itertools.repeat(0), indexes, strict=False))
+        first, last = map(self.timing.window_at, (period[0] - PERIOD_S_MAX[self._choice.step], period[1]))
+        spans = zip(cell.sensor_lists, dates, [*dates[1:], cell.end_window or FOREVER], strict=True)
+        due = [(start, number) for number, start, end in spans if max(start, first) < min(end, last + 1)]
+        return [
+            (-1, indexes[0]),
+            *((start, self._index(cell.id, number, self._only(scope))) for start, number in due),
+        ]
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
         bounds = {"from": self.timing.start_s(first), "to": self.timing.start_s(end)}
@@ -301,7 +333,7 @@ class Export:
         for name, run in itertools.groupby(blocks, lambda block: decode_configuration(block[2])):
             number = name[0] if name else lists[0]
             known = number <= part.cell.configuration
-            index = self._index(part.cell.id, lists[bisect_right(lists, number) - 1] if known else number)
+            index = self._index(part.cell.id, lists[bisect_right(lists, number) - 1] if known else number, ())
             rows = (
                 index.rows_named(part.scope, part.ids, selection)
                 if self._choice.ids

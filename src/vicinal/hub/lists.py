@@ -5,7 +5,7 @@ edits still hold the same readings, and each report is made by the list of its w
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from itertools import chain
 
@@ -127,13 +127,21 @@ def _groups_by_term(terms: Iterable[HubTerm]) -> list[dict[str, Group]]:
     return whole
 
 
-def _differences(groups: dict[str, Group], newest: dict[str, Group], bits: dict[str, int]) -> dict[str, int]:
-    """The `_kind_bits` of a term, where they are not the newest term's `bits`."""
-    later = _kind_bits(group for name, group in newest.items() if groups.get(name) is not group)
-    own = _kind_bits(group for name, group in groups.items() if newest.get(name) is not group)
-    shared = {device: bits.get(device, 0) & ~later.get(device, 0) for device in later | own}
-    found = {device: each | own.get(device, 0) for device, each in shared.items()}
-    return {device: each for device, each in found.items() if each != bits.get(device, 0)}
+def _differences(
+    terms: Sequence[HubTerm], groups: list[dict[str, Group]], bits: dict[str, int]
+) -> list[dict[str, int]]:
+    """The `_kind_bits` of each term, where they are not the newest term's `bits`."""
+    found: list[dict[str, int]] = [{}]
+    for before, term in zip(groups[-2::-1], terms[:0:-1], strict=True):
+        names = [*(group.roster.gateway for group in term.groups), *term.gone]
+        later, own = _kind_bits(term.groups), _kind_bits(before[name] for name in names if name in before)
+        other = dict(found[-1])
+        for device in later | own:
+            had = other.pop(device, bits.get(device, 0)) & ~later.get(device, 0) | own.get(device, 0)
+            if had != bits.get(device, 0):
+                other[device] = had
+        found.append(other)
+    return found[::-1]
 
 
 class Lists:
@@ -143,8 +151,8 @@ class Lists:
         self.given, self.timing, self._groups = given, timing, _groups_by_term(given.terms)
         bits = _kind_bits(self._groups[-1].values())
         kinds = [
-            _TermKinds(term.kinds, bits, _differences(groups, self._groups[-1], bits))
-            for term, groups in zip(given.terms, self._groups, strict=True)
+            _TermKinds(term.kinds, bits, other)
+            for term, other in zip(given.terms, _differences(given.terms, self._groups, bits), strict=True)
         ]
         self.keys = {device: device_key(device) for device in chain(bits, *(each.other for each in kinds))}
         """Each `device_key`, for the devices of all terms."""

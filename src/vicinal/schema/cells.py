@@ -19,7 +19,7 @@ class CellInfo(msgspec.Struct):
     configuration: int
     """The number of its newest. Each block names the configuration that its rows follow."""
     sensor_lists: list[int]
-    """The configurations at which its sensors, places or kinds changed, beginning with its plan."""
+    """The configurations at which its sensors, places or kinds may have changed, beginning with its plan."""
     sensor_lists_from: list[int] = []
     """The first window of each of those."""
 
@@ -39,6 +39,8 @@ class Cells(msgspec.Struct):
     district_names: dict[str, str] = {}
     time_zone: str = "UTC"
     """The zone whose days are quickest to read."""
+    ever: bool = False
+    """Whether `/v1/cells/{cell}` takes the parameter `ever`."""
 
 
 class HourPage(msgspec.Struct):

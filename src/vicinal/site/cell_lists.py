@@ -71,9 +71,8 @@ class CellLists:
         listed_in, kinds = self._chain.layout_key(configuration)
         if (layout := self._layouts.get((cell_id, listed_in, kinds))) is None:
             cell = next(cell for cell in configuration.cells if cell.id == cell_id)
-            gateways, file = cell.gateways + cell.halo, configuration.sensor_file
-            if file.base and configuration.sensors.replaced.isdisjoint(gateways):
-                file = file.base
+            gateways = cell.gateways + cell.halo
+            file = configuration.sensor_file.source_of(gateways)
             source = file, cell_id, cell.districts, gateways, kinds
             if (layout := self._by_source.get(source)) is None:
                 fresh = layout_of(

@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.sensors.city import City, hashes_of
-from vicinal.site.sensor_file import Sensors
+from vicinal.site.sensors import Sensors
 
 GATEWAYS_AT_ONCE = 2000
 _MIXER = np.uint64(0x9E3779B97F4A7C15)

@@ -2,11 +2,13 @@
 
 Each configuration applies from some window on. A *recut*, which the manual calls a plan, makes new cells. An
 *edit* keeps the cells, and changes anything else. Large parts have files of their own, and
-a configuration stores only those that it replaces.
+a configuration stores only those that it replaces. From level 4 an edit may have only its `Differences`.
 """
 
 import hashlib
 import logging
+import os
+import re
 import zlib
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -27,42 +29,30 @@ from vicinal.core.sensors.places import NO_PLACES, Places
 from vicinal.core.settings.archive_settings import ArchiveSettings
 from vicinal.core.settings.configuration import District, Name, SensorCalibration, SharedSettings, TimeEntry
 from vicinal.core.timing import Timing
+from vicinal.site import parts as stored_parts
 from vicinal.site import paths, sensor_file
 from vicinal.site.auth.signatures import Sign, make_proof, proves
+from vicinal.site.cell import Cell as Cell
+from vicinal.site.differences import Differences, cells_after, settings_after
+from vicinal.site.edited_list import EditedList, ListSource
 from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
+from vicinal.site.parts import EditedPart, Part, StoredPart
 from vicinal.site.pool import Pool
-from vicinal.site.sensor_file import Patch, SensorFile, Sensors, encode_sensors
+from vicinal.site.sensor_file import Patch, SensorFile, encode_sensors
+from vicinal.site.sensors import Sensors
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 7
-"""Format 5 lacks `pool` and what follows, 4 also `time` and `level`, 3 `founding`, and 2 `made_s`.
-
-Format 1 ends at `proof`, and lists sensors.
+FORMAT = 8
+"""Only a header with `differences` has it. Format 5 lacks `pool` and what follows, 4 also `time` and
+`level`, 3 `founding`, and 2 `made_s`. Format 1 ends at `proof`, and lists sensors.
 """
-PARTS = ("city", "retired", "corrections", "districts", "places", "labels")
-"""What the fields of `Contents` are called on disk, and the suffixes of their files."""
+PARTS = tuple(stored_parts.TYPES)
 NAME_BYTES = 8
 LEAP_S = 60
 _PLAN_MAGIC = b"VICIPLAN"
-_PART_MAGIC = sensor_file.MAGIC
-_PART_FORMAT = 1
-
-
-class Cell(msgspec.Struct, frozen=True):
-    """A compact group of whole districts. A recut ends it."""
-
-    id: str
-    """Unique across plans, and safe as a file name."""
-    districts: tuple[str, ...]
-    """Every district that it has had, including any that edits have left without sensors."""
-    replicas: tuple[str, ...]
-    """Node names, in order of rank. Three, or one on a site with a single node."""
-    gateways: tuple[str, ...]
-    """The gateways that have sensors in its districts."""
-    halo: tuple[str, ...]
-    """Other gateways, near enough to be evidence."""
-    sensors: int = 0
+_PART_MAGIC, _PART_FORMAT = stored_parts.MAGIC, stored_parts.FORMAT
+_HEADER_FILE = re.compile(r"[0-9].*\.plan")
 
 
 class Header(msgspec.Struct, frozen=True):
@@ -106,6 +96,11 @@ class Header(msgspec.Struct, frozen=True):
     """In the edits by `apply --accept-loss`, from format 7: the number of the last change that was lost."""
     former_archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
     """From format 7: the `[archive]` table of the nodes' own files, if this is the first to sign another."""
+    differences: Differences | msgspec.UnsetType = msgspec.UNSET
+    """From format 8. It stands for `cells`, `nodes`, `settings` or parts, which the header then lacks."""
+
+
+_decode_header = msgspec.msgpack.Decoder(Header).decode
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -148,33 +143,6 @@ class Contents(msgspec.Struct, frozen=True):
     labels: Labels | None = None
 
 
-class _Part:
-    """One file, read on first use. Every configuration that keeps the part shares this object."""
-
-    def __init__(self, path: Path, type_: Any, unstored: bytes | None = None) -> None:
-        self.path, self._type, self._unstored = path, type_, unstored
-
-    @cached_property
-    def value(self) -> Any:
-        return msgspec.msgpack.decode(self.read(), type=self._type)
-
-    def forget(self) -> None:
-        vars(self).pop("value", None)
-
-    def read(self) -> memoryview:
-        data = self.path.read_bytes() if self._unstored is None else self._unstored
-        return unwrap(_PART_MAGIC, _PART_FORMAT, data, self.path)
-
-
-_TYPES = dict(
-    zip(
-        PARTS,
-        (City, dict[str, str], tuple[SensorCalibration, ...], dict[str, District], Places, Labels),
-        strict=True,
-    )
-)
-
-
 @dataclass(frozen=True, eq=False)
 class Configuration:
     """One link of the chain, whose large parts are read on first use.
@@ -207,8 +175,8 @@ class Configuration:
     pool: Pool
     name: Name
     path: Path = field(repr=False)
-    parts: Mapping[str, _Part] = field(repr=False)
-    sensor_file: SensorFile = field(repr=False)
+    parts: Mapping[str, Part] = field(repr=False)
+    sensor_file: ListSource = field(repr=False)
     written_off: int | msgspec.UnsetType = msgspec.UNSET
     former_archive: ArchiveSettings | msgspec.UnsetType = msgspec.UNSET
     moved_by: int = 0
@@ -230,25 +198,46 @@ class Configuration:
     ) -> "Configuration":
         fields = msgspec.structs.asdict(header := _header(data, path))
         own = {
-            part: _Part(path.with_suffix(f".{part}"), _TYPES[part], unstored.get(part))
+            part: StoredPart(path.with_suffix(f".{part}"), part, unstored.get(part))
             for part in _own_parts(header)
         }
-        fields["parts"] = {**previous.parts, **own} if previous else own
-        fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
+        fields["parts"] = ({**previous.parts, **own} if own else previous.parts) if previous else own
         fields["level"] = max(header.level, previous.level) if previous else header.level
         fields["pool"] = header.pool or (previous.pool if previous else Pool())
-        fields["signed_cells"], first = fields["cells"], header.cells[0]
-        before = previous.first_replicas if previous and header.edit else first.replicas
-        fields["first_replicas"] = header.reassigned.get(first.id, before)
         fields["signed_settings"] = fields.pop("settings")
         fields["sensor_file"] = listed = previous.sensor_file if previous else None
         if "city" in own:
-            base = (listed.base or listed) if listed and header.patched else None
+            base = (listed.stored.base or listed.stored) if listed and header.patched else None
             fields["sensor_file"] = SensorFile(own["city"].path, base, unstored.get("city"))
-        del fields["endorsements"], fields["patched"]
-        for name in ("site", "timing", "nodes", "pool", "parts", "signed_settings") if previous else ():
-            fields[name] = _reusing(fields[name], getattr(previous, name))
+        del fields["endorsements"], fields["patched"], fields["differences"]
+        if previous:
+            fields["cells"] = _sharing(header.cells, previous.cells) if header.cells else []
+            for name in "site", "timing", "nodes", "pool", "signed_settings":
+                fields[name] = _reusing(fields[name], getattr(previous, name))
+        if header.differences is not msgspec.UNSET:
+            if not previous or previous.name != header.differences.follows:
+                raise Damaged(f"{path} was made for another configuration than the one before it")
+            fields |= previous._changed_by(header.differences, path, fields["parts"])
+        fields["signed_cells"], first = fields["cells"], fields["cells"][0]
+        before = previous.first_replicas if previous and header.edit else first.replicas
+        fields["first_replicas"] = header.reassigned.get(first.id, before)
         return cls(**fields, name=_name(header, data), path=path)
+
+    def _changed_by(self, changes: Differences, path: Path, parts: Mapping[str, Part]) -> dict[str, Any]:
+        """The next configuration's fields, so far as those stand for them."""
+        fields: dict[str, Any] = {}
+        if changes.keeps_nodes:
+            fields["nodes"] = self.nodes
+        if changes.cells is not None:
+            fields["cells"] = cells_after(self.signed_cells, changes.cells)
+        if changes.mutes and self.signed_settings:
+            fields["signed_settings"] = settings_after(self.signed_settings, changes.mutes)
+        if changes.parts:
+            edited = {name: EditedPart(path, self.parts[name], each) for name, each in changes.parts.items()}
+            fields["parts"] = {**parts, **edited}
+        if "city" in changes.parts:
+            fields["sensor_file"] = EditedList(path, self.sensor_file, changes.parts["city"])
+        return fields
 
     @property
     def registrars(self) -> tuple[str, ...]:
@@ -261,7 +250,7 @@ class Configuration:
     def forget_parts(self, but: "Configuration") -> None:
         """Frees the parts that the other lacks. Places stay, since a search for one reads every list."""
         for name, part in self.parts.items():
-            if name != "places" and part is not but.parts[name]:
+            if name != "places" and isinstance(part, StoredPart) and part is not but.parts[name]:
                 part.forget()
 
     def made_in_a_leap(self, now_s: float) -> bool:
@@ -285,9 +274,9 @@ class Configuration:
         """Raises what `checked_files` would, without holding a large list in memory."""
         for part in _own_parts(_header(self.path.read_bytes(), self.path)):
             if part == "city":
-                self.sensor_file.check()
-            else:
-                self.parts[part].read()
+                self.sensor_file.stored.check()
+            elif isinstance(stored := self.parts[part], StoredPart):
+                stored.read()
 
     @property
     def sensors(self) -> Sensors:
@@ -368,8 +357,13 @@ Plan = Configuration
 def read_configurations(site_path: Path) -> list[Configuration]:
     """Reads the chain in a site's folder, oldest first."""
     chain: list[Configuration] = []
-    for path in sorted((site_path / paths.PLANS).glob("[0-9]*.plan")):
-        chain.append(Configuration.read(path, chain[-1] if chain else None))
+    folder, names = site_path / paths.PLANS, list[str]()
+    with suppress(FileNotFoundError, NotADirectoryError):
+        names = sorted(filter(_HEADER_FILE.fullmatch, (each.name for each in os.scandir(folder))))
+    for number, name in enumerate(names, 1):
+        if not name.startswith(f"{number:06d}"):
+            raise InputError(f"{folder} lacks a plan; copy it again with `vicinal bundle`")
+        chain.append(Configuration.read(folder / name, chain[-1] if chain else None))
     return chain
 
 
@@ -420,6 +414,10 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
+    if header.differences is not msgspec.UNSET and header.differences.follows != previous.name:
+        raise InputError(
+            f"change {header.number} was made after another change {previous.number} than this site's"
+        )
     # A recut is fenced from its own first window, so it alone may begin before another.
     passes = previous.edit and previous.made_in_a_leap(header.made_s) if header.edit else header.made_s > 0
     if header.first_window < previous.first_window and not passes:
@@ -491,7 +489,7 @@ def _needed_by(path: Path, data: bytes) -> set[Path]:
 
 
 def _header(data: bytes, source: Path) -> Header:
-    header = msgspec.msgpack.decode(unwrap(_PLAN_MAGIC, FORMAT, data, source), type=Header)
+    header = _decode_header(unwrap(_PLAN_MAGIC, FORMAT, data, source))
     levels.check_known(header.level)
     return header
 
@@ -513,7 +511,7 @@ def _is_format_1(header: Header) -> bool:
 
 def _format_of(header: Header) -> int:
     if header.level >= 3:
-        return FORMAT
+        return 7 if header.differences is msgspec.UNSET else FORMAT
     return 1 if _is_format_1(header) else 6 if header.pool or header.patched else 5
 
 
@@ -561,7 +559,7 @@ def _encode_part(value: Any, level: int) -> bytes:
         return encode_sensors(value, level)
     if isinstance(value, tuple):
         value = [calibration.stored() for calibration in value]
-    return wrap(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
+    return wrap(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value, enc_hook=dict))
 
 
 def _write(site_path: Path, files: list[bytes]) -> Path:

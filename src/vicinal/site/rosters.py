@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from vicinal.core.sensors.roster import Roster
 from vicinal.site.cells import by_gateway, replicas_for
+from vicinal.site.list_history import GatewayHistories
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 
@@ -44,10 +45,15 @@ class Rosters:
     def __init__(self, site: Site) -> None:
         self._site = site
         self._roster = lru_cache(ROSTERS_KEPT)(self._read)
+        self._histories = 0, GatewayHistories([])
+        """With the length of the chain that they were found in."""
 
     def search(self, gateway: str, digest: int, window: int) -> Roster | None:
         """The gateway's roster with this digest. It tries the window's list, then older ones, then newer."""
-        lists = [each for each in self._site.configurations if each.listed_in == each.number]
+        chain = self._site.configurations
+        if self._histories[0] != len(chain):
+            self._histories = len(chain), GatewayHistories(chain)
+        lists = self._histories[1].of(gateway)
         due = sum(each.first_window <= window for each in lists)
         for configuration in [*reversed(lists[:due]), *lists[due:]]:
             if (roster := self._roster(configuration, gateway)) and roster.digest() == digest:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.reports.report import ChainProof
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.sensors.schedule import Schedule, Term
@@ -49,6 +50,12 @@ class Changes(NamedTuple):
 
         days = max(site.shared_settings(each).lateness_days for each in since(window_at(now_s)))
         return since(window_at(now_s - days * DAY_S))
+
+
+def limits_of(site: Site, configuration: Configuration) -> tuple[Kinds, int]:
+    """The shared settings that a term has."""
+    settings = site.shared_settings(configuration)
+    return settings.kinds, settings.lateness_days
 
 
 def _read_by_gateways(configuration: Configuration) -> tuple[object, ...]:

@@ -1,8 +1,8 @@
-"""A configuration's sensor list on disk, and questions about parts of it.
+"""A configuration's sensor list on disk.
 
 Format 1 is the list's columns, which must be decoded whole. Format 2, from level 2 on, is a `SensorTable`.
-It may be a *patch*: only the gateways that differ from an earlier, whole list, which is its *base*. So an
-edit of a large list is stored and sent at the size of what has changed.
+It may be a *patch*: only the gateways that differ from an earlier, whole list, which is its *base*. From
+level 4, a small edit has no file at all: see `edited_list`.
 """
 
 import mmap
@@ -10,8 +10,8 @@ import secrets
 import shutil
 import struct
 import weakref
-from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterator
+from collections import deque
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -21,12 +21,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import Damaged
-from vicinal.core.sensors.city import City, joined
-from vicinal.core.sensors.roster import Roster
+from vicinal.core.sensors.city import City
 from vicinal.site.files import ENVELOPE_BYTES, unwrap, version_of, wrap, wrapped_format
 from vicinal.site.sensor_table import SensorTable, encode_table
+from vicinal.site.sensors import StoredSensors
 
 MAGIC, FORMAT = b"VICICITY", 2
 PATCH_FROM_SENSORS = 100_000
@@ -62,108 +61,7 @@ def encode_sensors(sensors: City | Patch, level: int) -> bytes:
     return wrap(MAGIC, FORMAT, body)
 
 
-class Sensors:
-    """A list that has been opened. No question reads more of it than the answer needs."""
-
-    def __init__(
-        self,
-        own: SensorTable,
-        base: "Sensors | None" = None,
-        replaced: Collection[str] = (),
-        patchable: bool = True,
-    ) -> None:
-        self._own: SensorTable = own
-        self._base, self.replaced, self._patchable = base, frozenset(replaced), patchable
-        self._hidden = (
-            [at for at in map(base._own.gateway_number, replaced) if at is not None] if base else []
-        )
-
-    @cached_property
-    def gateway_ids(self) -> list[str]:
-        kept = [name for name in self._base.gateway_ids if name not in self.replaced] if self._base else []
-        return sorted(kept + self._own.gateway_ids)
-
-    @cached_property
-    def district_ids(self) -> list[str]:
-        if not self._base:
-            return self._own.district_ids
-        kept = self._base._own.district_sizes() - self._base.district_sizes(self.replaced)
-        return sorted({*kept, *self._own.district_ids})
-
-    def whole(self) -> City:
-        return self._city(lambda table: np.arange(len(table), dtype=np.int32))
-
-    def of_gateways(self, names: Collection[str]) -> City:
-        return self._city(lambda table: table.rows_of_gateways(names))
-
-    def of_district(self, name: str) -> City:
-        return self._city(lambda table: table.rows_of_district(name))
-
-    def like(self, sensor: str) -> City:
-        """See `SensorTable.rows_like`."""
-        return self._city(lambda table: table.rows_like(sensor))
-
-    def districts_of(self, sensor: str) -> dict[int, str]:
-        """For each kind that this id has, its district."""
-        tables = [self._base._own, self._own] if self._base else [self._own]
-        return {
-            kind: district
-            for table in tables
-            for gateway, kind, district in table.look_up(sensor)
-            if self._table_of(gateway) is table
-        }
-
-    def has_traits(self) -> bool:
-        return any(len(rows) for _, rows in self._rows(SensorTable.rows_with_traits))
-
-    def has(self, sensor: str, kind: int) -> bool:
-        return kind in self.districts_of(sensor)
-
-    def positions(self, gateways: Collection[str], districts: Collection[str]) -> Floats:
-        """(sensors, 2): the latitude and longitude of those of their sensors that are in these districts."""
-        parts = self._rows(lambda table: table.rows_of_gateways(gateways))
-        return np.concatenate([table.positions(rows, districts) for table, rows in parts])
-
-    def district_sizes(self, gateways: Collection[str]) -> Counter[str]:
-        """How many of their sensors each district has."""
-        sizes = Counter[str]()
-        for gateway in gateways:
-            if (at := (table := self._table_of(gateway)).gateway_number(gateway)) is not None:
-                sizes.update(table.districts(at))
-        return sizes
-
-    def roster(self, gateway: str) -> Roster | None:
-        table = self._table_of(gateway)
-        return None if (at := table.gateway_number(gateway)) is None else table.roster(at)
-
-    def digest_and_kinds(self, gateway: str) -> tuple[int, bytes] | None:
-        """The digest and the kinds of a gateway's roster, or None if it is not listed."""
-        table = self._table_of(gateway)
-        return None if (at := table.gateway_number(gateway)) is None else table.digest_and_kinds(at)
-
-    def patch_for(self, city: City, gateways: Collection[str]) -> Patch | None:
-        """The next list, which differs from this one in these gateways. None if it is best stored whole."""
-        replaced = sorted(self.replaced.union(gateways))
-        small = len(replaced) <= PATCH_SHARE_MAX * len(city.gateway_ids)
-        if self._patchable and small and len(city) >= PATCH_FROM_SENSORS:
-            return Patch(city.take(city.of_gateways(replaced)), replaced)
-        return None
-
-    def _table_of(self, gateway: str) -> SensorTable:
-        return self._own if self._base is None or gateway in self.replaced else self._base._own
-
-    def _rows(self, choose: Callable[[SensorTable], Ints]) -> Iterator[tuple[SensorTable, Ints]]:
-        if self._base is not None:
-            rows = choose(base := self._base._own)
-            yield base, rows[~np.isin(base.gateways(rows), self._hidden)]
-        yield self._own, choose(self._own)
-
-    def _city(self, choose: Callable[[SensorTable], Ints]) -> City:
-        parts = [table.city(rows) for table, rows in self._rows(choose)]
-        return joined(parts) if sum(map(bool, parts)) > 1 else max(parts, key=len)
-
-
-_last_read: deque[Sensors] = deque(maxlen=FILES_KEPT)
+_last_read: deque[StoredSensors] = deque(maxlen=FILES_KEPT)
 """These stay open. Any other stays open for as long as someone holds it."""
 
 
@@ -175,11 +73,13 @@ class SensorFile:
         self.path, self.base, self._unstored = path, base, unstored
         self.copies: Path | None = None
         """Where to map a copy from. A mapped file that is overwritten in place would end the process."""
-        self._opened: Callable[[], Sensors | None] = lambda: None
+        self._opened: Callable[[], StoredSensors | None] = lambda: None
         self._mapped: dict[Path, tuple[int, int, int]] = {}
         """The `version_of` each file that is mapped for it."""
+        self._is_patchable = False
+        """Known once it has been opened."""
 
-    def open(self) -> Sensors:
+    def open(self) -> StoredSensors:
         """Raises `Damaged` or `OSError`. Call it for each question: it is quick once the file is open."""
         if (sensors := self._opened()) is None or any(starmap(_is_overwritten, self._mapped.items())):
             try:
@@ -194,6 +94,27 @@ class SensorFile:
     @cached_property
     def city(self) -> City:
         return self.open().whole()
+
+    @property
+    def stored(self) -> "SensorFile":
+        """As for an `EditedList`."""
+        return self
+
+    def patch_for(self, city: City, gateways: Collection[str]) -> Patch | None:
+        """The next list, which differs from this one in these gateways. None if it is best stored whole."""
+        replaced = sorted(self.open().replaced.union(gateways))
+        small = len(replaced) <= PATCH_SHARE_MAX * len(city.gateway_ids)
+        if self._is_patchable and small and len(city) >= PATCH_FROM_SENSORS:
+            return Patch(city.take(city.of_gateways(replaced)), replaced)
+        return None
+
+    def source_of(self, gateways: Collection[str]) -> "SensorFile":
+        """Its base, if that has just the same sensors for these gateways."""
+        return self.base if self.base and self.open().replaced.isdisjoint(gateways) else self
+
+    def changed_since(self, earlier: object) -> set[str] | None:
+        """The gateways that differ from those of an earlier list. None if that would take reading them."""
+        return set() if earlier is self else None
 
     def check(self) -> None:
         """Raises `Damaged` or `OSError`."""
@@ -210,17 +131,18 @@ class SensorFile:
                 return *_mapped_copy(self.path, self.copies), {}
         return *_unwrapped(self.path, mapped=True), {self.path: version}
 
-    def _read(self) -> tuple[Sensors, dict[Path, tuple[int, int, int]]]:
+    def _read(self) -> tuple[StoredSensors, dict[Path, tuple[int, int, int]]]:
         format_, body, mapped = self._contents()
+        self._is_patchable = format_ > 1
         if format_ == 1:
             stored = msgspec.msgpack.decode(body)
             stored |= {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()}
-            return Sensors(SensorTable(encode_table(City(**stored))), patchable=False), {}
+            return StoredSensors(SensorTable(encode_table(City(**stored)))), {}
         end = _PREFIX.size + _PREFIX.unpack_from(body)[0]
         table = SensorTable(body[_PREFIX.size : end])
         if self.base is None:
-            return Sensors(table), mapped
-        sensors = Sensors(table, self.base.open(), msgspec.msgpack.decode(body[end:], type=list[str]))
+            return StoredSensors(table), mapped
+        sensors = StoredSensors(table, self.base.open(), msgspec.msgpack.decode(body[end:], type=list[str]))
         return sensors, mapped | self.base._mapped
 
 

@@ -11,7 +11,7 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from functools import cached_property
-from itertools import chain, pairwise
+from itertools import chain, pairwise, repeat
 
 import msgspec
 import numpy as np
@@ -40,6 +40,20 @@ _COLUMNS = {
 _SIZES = struct.Struct(f"<{len(_COLUMNS)}Q")
 _ALIGNMENT = 8
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
+
+
+class Row(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """One sensor. They sort as in a roster."""
+
+    id: str
+    kind: int
+    gateway: str
+    district: str
+    lat: float
+    lon: float
+    traits: int
+    rank: int
+    """Sensors stand in the order of their ranks. An edit that changes a sensor leaves its rank."""
 
 
 def folded(text: str) -> str:
@@ -137,14 +151,37 @@ class SensorTable:
     def gateways(self, rows: Ints) -> Ints:
         return np.asarray(self._columns["first_row"].searchsorted(rows, "right") - 1, np.int32)
 
-    def look_up(self, sensor: str) -> Iterator[tuple[str, int, str]]:
-        """The gateway, kind and district of each sensor with this id."""
+    def places(self, rows: Ints) -> Ints:
+        """Where each stood in the list as it was given."""
+        return self._columns["position"][rows]
+
+    def names(self, rows: Ints) -> tuple[list[str], list[str]]:
+        """The gateways and the districts that these rows have."""
+        gateways, districts = np.unique(self.gateways(rows)), np.unique(self._columns["district"][rows])
+        return (
+            [self.gateway_ids[at] for at in gateways.tolist()],
+            [self.district_ids[at] for at in districts.tolist()],
+        )
+
+    def rows_of(self, gateway: int, first_rank: int) -> list[Row]:
+        span, name = self._span(gateway), self.gateway_ids[gateway]
+        kinds, lat, lon = (self._columns[column][span].tolist() for column in ("kind", "lat", "lon"))
+        rest = lat, lon, self._traits[span].tolist(), (self._columns["position"][span] + first_rank).tolist()
+        return list(map(Row, self._ids(gateway), kinds, repeat(name), self.districts(gateway), *rest))
+
+    def look_up(self, sensor: str) -> Iterator[tuple[str, int, str, int]]:
+        """The gateway, kind, district and place of each sensor with this id."""
         columns = self._columns
         for row in self.rows_like(sensor).tolist():
             gateway = int(columns["first_row"].searchsorted(row, "right")) - 1
             if self._ids(gateway)[row - columns["first_row"].item(gateway)] == sensor:
                 district = self.district_ids[columns["district"].item(row)]
-                yield self.gateway_ids[gateway], columns["kind"].item(row), district
+                yield (
+                    self.gateway_ids[gateway],
+                    columns["kind"].item(row),
+                    district,
+                    columns["position"].item(row),
+                )
 
     def districts(self, gateway: int) -> list[str]:
         """The district of each of the gateway's sensors."""

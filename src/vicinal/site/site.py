@@ -102,7 +102,7 @@ class Site(Chain):
             for old, following in pairwise(self.configurations[:-1]):
                 if old.parts is not following.parts:
                     old.forget_parts(but=following)
-        for file in (each.sensor_file for each in later):
+        for file in {each.sensor_file.stored for each in later}:
             if self._data_dir and file.path.parent == self.path / paths.PLANS:
                 file.copies = self._data_dir / paths.LIST_COPIES
         listed = {node.name for node in self.settings.nodes}

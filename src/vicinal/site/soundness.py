@@ -5,19 +5,24 @@ worked out from it. Only what would break its use is refused, since old chains m
 """
 
 import math
+from collections.abc import Collection
 
 import msgspec
 import numpy as np
 
 from vicinal.core.errors import InputError, TooNew
 from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.delta import Delta
 from vicinal.core.sensors.traits import Traits
 from vicinal.core.settings.configuration import SharedSettings
 from vicinal.core.settings.rules import check_timing
 from vicinal.core.timing import Timing
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
+from vicinal.site.edited_list import EditedList, changed_rows
+from vicinal.site.parts import EditedPart, changes_in
 from vicinal.site.plan import Cell, Configuration
+from vicinal.site.sensors import Sensors
 from vicinal.site.settings import check_periods
 
 
@@ -76,7 +81,9 @@ def _check_parts(old: Configuration, new: Configuration) -> None:
         districts = {district for cell in new.cells for district in cell.districts}
         _require(districts.issuperset(places.districts), "a place is in no cell")
     if labels := own.get("labels"):
-        for district in {*labels.sensors, *labels.gateways}:
+        part = new.parts["labels"]
+        changed = changes_in("labels", part.delta).sensors if isinstance(part, EditedPart) else None
+        for district in {*labels.sensors, *labels.gateways} if changed is None else changed:
             labels.of_sensors(district)
             labels.of_gateways([district])
 
@@ -97,14 +104,34 @@ def _check_sensors(old: Configuration, new: Configuration) -> None:
     if not (relisted or loses_kinds or new.signed_cells != old.signed_cells):
         return
     sensors = new.sensors
+    if relisted and isinstance(new.sensor_file, EditedList):
+        _check_delta(old.sensors, sensors, new.sensor_file.delta)
     in_cells = {gateway for cell in new.cells for gateway in cell.gateways}
     _require(in_cells == set(sensors.gateway_ids), "its cells have other gateways than its list")
     districts = {district for cell in new.cells for district in cell.districts}
     _require(districts.issuperset(sensors.district_ids), "a district is in no cell")
-    is_whole = loses_kinds or (relisted and not new.sensor_file.base)
+    changed: Collection[str] | None = new.sensor_file.changed_since(old.sensor_file)
+    if changed is None and new.sensor_file.stored.base:
+        changed = sensors.replaced
     for cell in new.signed_cells:
-        if is_whole or cell not in old.signed_cells or not sensors.replaced.isdisjoint(cell.gateways):
+        if (
+            loses_kinds
+            or changed is None
+            or cell not in old.signed_cells
+            or set(changed).intersection(cell.gateways)
+        ):
             _check_layout(new, cell, kinds)
+
+
+def _check_delta(old: Sensors, new: Sensors, delta: Delta) -> None:
+    """Rosters go by the gateways that it names, and layouts by its rows."""
+    ranks, first_new = {row.rank for name in delta.gateways for row in old.rows_of(name)}, old.next_rank
+    for rank, row in changed_rows(delta).items():
+        _require(rank in ranks or rank >= first_new, "it changes a sensor of a gateway that it does not name")
+        if row:
+            _require(row.rank == rank and row.gateway in delta.gateways, f"{row.id!r} is out of place")
+            kinds = [kind for kind, *_ in new.look_up(row.id)]
+            _require(kinds.count(row.kind) == 1, f"{row.id!r} is listed twice")
 
 
 def _check_layout(new: Configuration, cell: Cell, kinds: Kinds | None) -> None:

@@ -12,8 +12,8 @@ from vicinal.core.quantities.kinds import DERIVED_FROM, Kinds
 from vicinal.core.sensors.city import City
 from vicinal.core.sensors.groups import pole_gateways
 from vicinal.site.plan import Configuration
-from vicinal.site.sensor_file import Sensors
 from vicinal.site.sensor_table import folded
+from vicinal.site.sensors import Sensors
 
 SCOPES = ("district", "gateway", "sensor")
 MATCHES_MAX = 12

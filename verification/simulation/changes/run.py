@@ -31,7 +31,7 @@ from vicinal.replication.permissions import STORE
 from vicinal.replication.store import StoredReport
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
+from vicinal.site.plan import Configuration, Contents, write_packed
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.site import Site
 from vicinal.synth import make_city
@@ -148,7 +148,7 @@ class ChangingWorld(World):
         change = work_out(site, request, site.shared, site.shared, now_s)
         earliest = site.earliest_change(now_s, bool(change.recut_because))
         header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
-        return pack_configuration(header, change.contents, Authority.load(site.path).sign)
+        return change.packed(header, site.newest, Authority.load(site.path).sign)
 
     async def confirm(self):
         """Confirms the newest configuration as `apply` does, if it is an edit. Returns whether it could."""

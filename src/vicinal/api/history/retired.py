@@ -1,9 +1,13 @@
 """Finds the last block of a cell that has a sensor or district which its newest block lacks."""
 
+from functools import partial
+
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.entry import Entry
 from vicinal.replication.store import SPAN
+from vicinal.site.chain import Chain
+from vicinal.site.parts import EditedPart
 from vicinal.site.plan import Configuration
 
 STEP = 30
@@ -22,15 +26,7 @@ async def last_window(
     edit = catalog.site.named(cell, newest.summary.configuration)
     if scope == "sensor" and name not in edit.retired:
         return None
-
-    def earliest(configuration: Configuration, has: bool) -> Configuration:
-        """The first of the unbroken run of configurations, up to this one, that have it or that lack it."""
-        while (
-            configuration.edit
-            and catalog.index(cell, chain[configuration.number - 2].name).has(scope, name) == has
-        ):
-            configuration = chain[configuration.number - 2]
-        return configuration
+    earliest = partial(_earliest, catalog, cell, scope, name)
 
     async def having(first: int, end: int) -> list[int]:
         return [each.window for each in await reads.windows(cell, first, end) if each.index.has(scope, name)]
@@ -51,3 +47,30 @@ async def last_window(
             break
         edit = chain[added.number - 2]
     return None
+
+
+def _earliest(
+    catalog: Catalog, cell: str, scope: str, name: str, configuration: Configuration, has: bool
+) -> Configuration:
+    """The first of the unbroken run of configurations, up to this one, that have it or that lack it."""
+    while configuration.edit:
+        before = catalog.site.configurations[configuration.number - 2]
+        if (
+            _may_differ(catalog.site, before, configuration, scope, name)
+            and catalog.index(cell, before.name).has(scope, name) != has
+        ):
+            break
+        configuration = before
+    return configuration
+
+
+def _may_differ(chain: Chain, old: Configuration, new: Configuration, scope: str, name: str) -> bool:
+    """Whether an edit may have added or retired it. Asking the two indexes would lay the cell out twice."""
+    if scope == "place" or chain.shared_settings(old).kinds != chain.shared_settings(new).kinds:
+        return scope != "place" or new.replaces("places", old)
+    if (gateways := new.sensor_file.changed_since(old.sensor_file)) is None:
+        return True
+    if scope == "district":
+        return bool(gateways) and any(name in each.sensors.district_sizes(gateways) for each in (old, new))
+    parts = (new.parts[part] for part in ("city", "retired") if new.replaces(part, old))
+    return any(not isinstance(each, EditedPart) or name.encode() in each.delta.data for each in parts)

@@ -1,7 +1,6 @@
 """The city's cells: what they hold, and their blocks in bulk."""
 
 import asyncio
-import itertools
 from functools import lru_cache
 
 import msgspec
@@ -16,6 +15,8 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Blocks, Stored
 from vicinal.api.rollups import days
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.sensors.groups import shown
 from vicinal.core.sensors.places import NO_PLACES
 from vicinal.core.sensors.traits import Traits
@@ -26,7 +27,13 @@ from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
 from vicinal.schema.errors import NotFound
 from vicinal.schema.limits import BLOCKS_MAX, SUMMARIES_MAX
 from vicinal.schema.text import number, time_s
+from vicinal.site.cell_history import CellHistory
 from vicinal.site.plan import Configuration
+from vicinal.site.site import Site
+
+EVER_LEVEL = 4
+"""From it on, every node takes the parameter `ever`."""
+CELLS_KEPT = 1024
 
 
 async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -34,13 +41,9 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
     for name, first, end in node.catalog.cells_over(0, FOREVER):
         cell = site.cell(name)
         ends = None if end == FOREVER else end
-        chain = _configurations(node, name)
-        alike = itertools.groupby(
-            chain,
-            lambda each: (each.parts["city"], each.parts.get("places"), site.shared_settings(each).kinds),
-        )
-        lists = [next(run) for _, run in alike]
-        numbers = chain[-1].number, [each.number for each in lists], [each.first_window for each in lists]
+        last = site.last_of(site.named(name, None))
+        lists = [site.configurations[each - 1] for each in _lists_of(site, name, last)]
+        numbers = last.number, [each.number for each in lists], [each.first_window for each in lists]
         infos.append(
             CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors, *numbers)
         )
@@ -57,8 +60,14 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
             await asyncio.to_thread(_has_traits, node.due()),
             {key: each.name for key, each in node.due().districts.items() if each.name},
             days.zone_of(site).key,
+            site.level >= EVER_LEVEL,
         )
     )
+
+
+@lru_cache(CELLS_KEPT)
+def _lists_of(site: Site, cell: str, last: Configuration) -> list[int]:
+    return [each.number for each in CellHistory(site, cell, last).lists()]
 
 
 @lru_cache(maxsize=2)
@@ -69,8 +78,7 @@ def _has_traits(configuration: Configuration) -> bool:
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cell = cell_of(node, request)
     configuration = await configuration_of(node, request, cell)
-
-    names = tuple(request.query.getall("id", ()))
+    names, ever = tuple(request.query.getall("id", ())), flag_of(request, "ever")
 
     def make() -> bytes:
         index = node.catalog.index(cell, configuration.name)
@@ -78,33 +86,42 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
         if names:
             rows = {row for name in names for row in index.rows_of("sensor", name) if row < owned}
             city, owned = city.take(np.array(sorted(rows), np.intp)), len(rows)
-        sensors = Sensors(
-            list(city.sensor_ids[:owned]),
-            list(map(list(map(shown, city.gateway_ids)).__getitem__, city.gateway[:owned].tolist())),
-            [city.district_ids[district] for district in city.district[:owned].tolist()],
-            [layout.kinds[kind].name for kind in city.kind[:owned].tolist()],
-            city.lat[:owned].tolist(),
-            city.lon[:owned].tolist(),
-        )
-        if any(traits := city.traits[:owned].tolist()):
-            cells = {each: Traits.unpacked(each).cells() for each in set(traits)}
-            columns = map(list, zip(*map(cells.__getitem__, traits), strict=True))
-            sensors.reading_period_s, sensors.reading_type, sensors.role = columns
+        sensors = _columns(city, owned, layout.kinds)
         own = set(sensors.id)
         calibrations = [each for each in configuration.calibrations if each.sensor in own]
+        places = NO_PLACES if names else index.places
         return msgspec.json.encode(
-            CellSensors(
-                cell,
-                sensors,
-                configuration.number,
-                list(layout.kinds),
-                calibrations,
-                NO_PLACES if names else index.places,
-            )
+            CellSensors(cell, sensors, configuration.number, list(layout.kinds), calibrations, places)
         )
 
-    body = await node.render((cell, configuration.number, names), lambda: asyncio.to_thread(make))
+    def make_ever() -> bytes:
+        history = CellHistory(node.site, cell, configuration)
+        city, kinds, places = history.sensors(), history.kinds(), NO_PLACES if names else history.places()
+        if names:
+            city = city.take(np.flatnonzero(list(map(set(names).__contains__, city.sensor_ids))))
+        sensors = _columns(city, len(city), kinds)
+        return msgspec.json.encode(CellSensors(cell, sensors, configuration.number, list(kinds), [], places))
+
+    key = cell, configuration.number, names, ever
+    body = await node.render(key, lambda: asyncio.to_thread(make_ever if ever else make))
     return await send(request, JSON, [body])
+
+
+def _columns(city: City, owned: int, kinds: Kinds) -> Sensors:
+    """Of its first sensors."""
+    sensors = Sensors(
+        list(city.sensor_ids[:owned]),
+        list(map(list(map(shown, city.gateway_ids)).__getitem__, city.gateway[:owned].tolist())),
+        [city.district_ids[district] for district in city.district[:owned].tolist()],
+        [kinds[kind].name for kind in city.kind[:owned].tolist()],
+        city.lat[:owned].tolist(),
+        city.lon[:owned].tolist(),
+    )
+    if any(traits := city.traits[:owned].tolist()):
+        cells = {each: Traits.unpacked(each).cells() for each in set(traits)}
+        columns = map(list, zip(*map(cells.__getitem__, traits), strict=True))
+        sensors.reading_period_s, sensors.reading_type, sensors.role = columns
+    return sensors
 
 
 async def configuration_of(node: ReadNode, request: web.Request, cell: str) -> Configuration:
@@ -172,7 +189,15 @@ ROUTES = [
         "/v1/cells/{cell}",
         cell_sensors,
         "A cell's sensors, in the order of its rows",
-        (CONFIGURATION, Param("id", "Only these sensors", {"type": "array", "items": {"type": "string"}})),
+        (
+            CONFIGURATION,
+            Param("id", "Only these sensors", {"type": "array", "items": {"type": "string"}}),
+            Param(
+                "ever",
+                "All that it has had up to that configuration, in no order and with no calibrations",
+                {"type": "boolean", "default": False},
+            ),
+        ),
         answer=CellSensors,
     ),
     Route(

@@ -6,6 +6,7 @@ import msgspec
 
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.reports.report import ChainProof
+from vicinal.core.sensors.delta import Delta
 from vicinal.core.sensors.roster import Roster
 
 CHUNK_BYTES = 1 << 20
@@ -46,6 +47,8 @@ class IndexedTerm(msgspec.Struct, frozen=True):
     lateness_days: int
     files: tuple[str, ...]
     """The names of its list's files: a whole list, and then any patch."""
+    deltas: tuple[Delta, ...] = ()
+    """The edits of its list since the term before, if that has the same files, or else since the files."""
 
 
 class HubIndex(msgspec.Struct, frozen=True):

@@ -1,7 +1,9 @@
 """The columns of the sensor list that the operator has chosen to serve, such as a feeder or an address."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from functools import cache, partial
+from typing import TypeVar
 
 import msgspec
 import zstandard
@@ -15,16 +17,60 @@ VALUE_CHARACTERS_MAX = 500
 
 Labelled = dict[str, str]
 """Values by the label's name. An empty cell is left out."""
+K = TypeVar("K")
 _SENSORS = msgspec.msgpack.Decoder(list[tuple[str, int, Labelled]])
 _GATEWAYS = msgspec.msgpack.Decoder(dict[str, Labelled])
+
+
+class LabelsDelta(msgspec.Struct, frozen=True, array_like=True):
+    """By district. None takes an entry away."""
+
+    sensors: dict[str, dict[tuple[str, int], Labelled | None]]
+    gateways: dict[str, dict[str, Labelled | None]]
+    gone: list[str]
+    """The districts that it leaves with no sensors."""
+
+    def rows(self) -> int:
+        return sum(map(len, self.sensors.values())) + sum(map(len, self.gateways.values()))
+
+
+class _Repacked(Mapping[str, bytes]):
+    """Districts' packed labels. Those that edits have changed are packed again when they are first read."""
+
+    def __init__(self, sources: dict[str, bytes | Callable[[], bytes]]) -> None:
+        self.sources = sources
+
+    @classmethod
+    def of(cls, packed: Mapping[str, bytes]) -> "_Repacked":
+        """A copy."""
+        return cls(dict(packed.sources if isinstance(packed, _Repacked) else packed))
+
+    def __getitem__(self, district: str) -> bytes:
+        return source if isinstance(source := self.sources[district], bytes) else source()
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.sources)
+
+    def __len__(self) -> int:
+        return len(self.sources)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Mapping) and not _unlike(self, other)
+
+
+def _unlike(ours: Mapping[str, bytes], theirs: Mapping[str, bytes]) -> list[str]:
+    """The districts in which they differ. It packs none that they share."""
+    own, other = _Repacked.of(ours).sources, _Repacked.of(theirs).sources
+    unshared = (name for name in own | other if own.get(name) is not other.get(name))
+    return [name for name in unshared if ours.get(name) != theirs.get(name)]
 
 
 class Labels(msgspec.Struct, frozen=True):
     """Packed by district, so that a node unpacks only what it is asked about."""
 
     names: tuple[str, ...] = ()
-    sensors: dict[str, bytes] = {}
-    gateways: dict[str, bytes] = {}
+    sensors: Mapping[str, bytes] = {}
+    gateways: Mapping[str, bytes] = {}
 
     @classmethod
     def of(cls, city: City, names: Sequence[str], cells: Iterable[Sequence[str]]) -> "Labels":
@@ -71,28 +117,68 @@ class Labels(msgspec.Struct, frozen=True):
 
     def replacing(self, gone: City, gateways: Collection[str], new: "Labels") -> "Labels":
         """Without these sensors and these gateways of theirs, and with the `new` ones."""
-        sensors, poles = dict(self.sensors), dict(self.gateways)
+        delta = LabelsDelta({}, {}, [])
         for district in {*gone.district_ids, *new.sensors}:
-            own = {key: each for key, each in self.of_sensors(district).items() if key not in gone.key_index}
-            own |= new.of_sensors(district)
-            kept = {name: each for name, each in self.of_gateways([district]).items() if name not in gateways}
-            sensors[district] = _packed([(*key, own[key]) for key in sorted(own)])
-            poles[district] = _packed(dict(sorted((kept | new.of_gateways([district])).items())))
-            if not own:
-                del sensors[district], poles[district]
-        return Labels(self.names, dict(sorted(sensors.items())), dict(sorted(poles.items())))
+            own = self.of_sensors(district)
+            delta.sensors[district] = dict.fromkeys(own.keys() & gone.key_index) | new.of_sensors(district)
+            delta.gateways[district] = dict.fromkeys(gateways) | new.of_gateways([district])
+            if not _changed(own, delta.sensors[district]):
+                delta.gone.append(district)
+        return self.edited([delta])
+
+    def edited(self, deltas: Iterable[LabelsDelta]) -> "Labels":
+        sensors, gateways, total = (
+            _Repacked.of(self.sensors),
+            _Repacked.of(self.gateways),
+            LabelsDelta({}, {}, []),
+        )
+        is_listed: dict[str, bool] = {}
+        for delta in deltas:
+            for district, changes in delta.sensors.items():
+                total.sensors.setdefault(district, {}).update(changes)
+                total.gateways.setdefault(district, {}).update(delta.gateways[district])
+                is_listed[district] = district not in delta.gone
+        for district, listed in is_listed.items():
+            sensors.sources[district] = cache(partial(self._sensors_with, district, total.sensors[district]))
+            gateways.sources[district] = cache(
+                partial(self._gateways_with, district, total.gateways[district])
+            )
+            if not listed:
+                del sensors.sources[district], gateways.sources[district]
+        return Labels(self.names, sensors, gateways)
+
+    def delta_from(self, old: "Labels") -> LabelsDelta:
+        districts = sorted({*_unlike(self.sensors, old.sensors), *_unlike(self.gateways, old.gateways)})
+        return LabelsDelta(
+            {name: _changes(old.of_sensors(name), self.of_sensors(name)) for name in districts},
+            {name: _changes(old.of_gateways([name]), self.of_gateways([name])) for name in districts},
+            [name for name in districts if name not in self.sensors],
+        )
 
     def differing(self, other: "Labels") -> set[str]:
         """The ids of the sensors that both list in one district, with other labels."""
         found = set[str]()
-        for district in (
-            name for name, data in self.sensors.items() if other.sensors.get(name, data) != data
-        ):
+        for district in _unlike(self.sensors, other.sensors):
             theirs = other.of_sensors(district)
             found.update(
                 key[0] for key, own in self.of_sensors(district).items() if theirs.get(key, own) != own
             )
         return found
+
+    def _sensors_with(self, district: str, changes: Mapping[tuple[str, int], Labelled | None]) -> bytes:
+        return _packed([(*key, own) for key, own in _changed(self.of_sensors(district), changes).items()])
+
+    def _gateways_with(self, district: str, changes: Mapping[str, Labelled | None]) -> bytes:
+        return _packed(_changed(self.of_gateways([district]), changes))
+
+
+def _changes(old: Mapping[K, Labelled], new: Mapping[K, Labelled]) -> dict[K, Labelled | None]:
+    return {key: new.get(key) for key in {**old, **new} if old.get(key) != new.get(key)}
+
+
+def _changed(old: Mapping[K, Labelled], changes: Mapping[K, Labelled | None]) -> dict[K, Labelled]:
+    """Sorted."""
+    return {key: own for key, own in sorted({**old, **changes}.items()) if own is not None}
 
 
 def check_label(name: str, value: str) -> None:

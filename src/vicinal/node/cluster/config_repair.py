@@ -60,7 +60,7 @@ class ConfigRepair:
         """The configurations to check: the damaged, the newest, and a share of the rest."""
         chain = self._site.configurations
         rounds = -(-len(chain) // CHECKED_AT_ONCE)
-        always = {*self.problems, chain[-1].number, chain[-1].listed_in}
+        always = {*self.problems, chain[-1].number, int(chain[-1].sensor_file.stored.path.stem)}
         return [each for each in chain if each.number in always or each.number % rounds == round_ % rounds]
 
     def _is_learned(self, configuration: Configuration) -> bool:

@@ -24,10 +24,11 @@ from vicinal.core.timing import DAY_S, FOREVER, HOUR_S
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import by_gateway
 from vicinal.site.gateway_file import links_to
+from vicinal.site.list_history import GatewayHistories
 from vicinal.site.plan import Configuration
 from vicinal.site.rosters import ListedGateway, ListedGateways, Rosters
-from vicinal.site.schedules import Changes, schedule_of
-from vicinal.site.sensor_file import Sensors
+from vicinal.site.schedules import Changes, limits_of, schedule_of
+from vicinal.site.sensors import Sensors
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -105,7 +106,9 @@ class Routes:
         self._holders: tuple[int, dict[str, tuple[str, ...]]] = 0, {}
         """Likewise."""
         self._held_open: dict[tuple[int], Sensors] = {}
-        """Each list that schedules need."""
+        """The lists that keep open every file that schedules need."""
+        self._recent: tuple[object, GatewayHistories] = None, GatewayHistories([])
+        """Of the changes within the lateness, with the chain's length and the window that they are for."""
         with suppress(Damaged, OSError):  # The node must run, so that its `ConfigRepair` can.
             self._routes[site.newest.listed_in] = ListRoutes(self._list_of(site.newest))
 
@@ -202,14 +205,16 @@ class Routes:
         reach = max(window, timing.window_at(min(timing.close_s(window) + HOUR_S, self._now_s())))
         if not any(
             each.first_window <= reach and max(each.number, each.moved_by) > known
-            for each in self._changes[1].configurations
+            for each in reversed(self._changes[1].configurations)
         ):
             return False
         if hub_of(batch.gateway):
             return True
         # One that has long had no sensors is given no schedule, and must not wait for one.
-        is_read = self._has_rosters(self._changes[1].within_lateness(self._site, self._now_s()))
-        return not is_read or any(each.digest_and_kinds(batch.gateway) for each in self._held_open.values())
+        with suppress(Unavailable):
+            is_read = self._has_rosters(self._recent_changes(self._now_s()).general)
+            return not is_read or self._last_roster(batch.gateway) is not None
+        return True
 
     def lacks_schedule(self, batch: Batch) -> bool:
         return batch.schedule is not None and batch.schedule < self.schedule_to_know()
@@ -260,20 +265,31 @@ class Routes:
 
     def _retired(self, gateway: str) -> ListedGateway | None:
         """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""
-        for (number,) in sorted(self._held_open, reverse=True):
-            if roster := self._site.configurations[number - 1].sensors.roster(gateway):
-                first = self._site.listing.cells[0]
-                return ListedGateway(roster, first.replicas, (first.id,))
-        return None
+        roster, first = self._last_roster(gateway), self._site.listing.cells[0]
+        return ListedGateway(roster, first.replicas, (first.id,)) if roster else None
+
+    def _last_roster(self, gateway: str) -> Roster | None:
+        """Its newest in the lists whose files are held open."""
+        held = {self._site.configurations[number - 1].sensor_file.stored for (number,) in self._held_open}
+        lists = (each for each in reversed(self._recent[1].of(gateway)) if each.sensor_file.stored in held)
+        return next(filter(None, (_opened(each).roster(gateway) for each in lists)), None)
+
+    def _recent_changes(self, now_s: float) -> GatewayHistories:
+        """Call it after `schedule_to_know`."""
+        site = self._site
+        if self._recent[0] != (key := (self._changes[0], site.timing.window_at(now_s))):
+            wanted = self._changes[1].within_lateness(site, now_s)
+            self._recent = key, GatewayHistories(wanted, partial(limits_of, site))
+        return self._recent[1]
 
     def schedule(self, batch: Batch, now_s: float) -> Schedule | None:
         """The gateway's terms, if it has older ones and the lists that they need have been read."""
         site, number = self._site, self.schedule_to_know()
         if batch.schedule is None or batch.schedule >= number or batch.plan > site.newest.number:
             return None
-        wanted = self._changes[1].within_lateness(site, now_s)
-        if not self._has_rosters(wanted):
+        if not self._has_rosters((recent := self._recent_changes(now_s)).general):
             return None
+        wanted = recent.of(batch.gateway)
         with suppress(Unavailable):
             return schedule_of(
                 site, number, wanted, lambda each: _opened(each).roster(batch.gateway), batch.format

@@ -108,7 +108,9 @@ def _nodes(site: Site, names: set[str], draft: Path) -> None:
     copy_files(site, draft, list(filter(Path.exists, optional)), SECRET)
     if map_file.load(site.path) != map_file.MapSettings():
         copy_files(site, draft, [site.path / paths.MAP], PUBLIC)
-    shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
+    (plans := draft / paths.PLANS).mkdir()
+    for path in (site.path / paths.PLANS).glob("[0-9]*"):
+        write_new(plans / path.name, path.read_bytes(), SECRET if path.suffix == ".plan" else PUBLIC)
 
 
 def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], inputs: InputFiles) -> None:

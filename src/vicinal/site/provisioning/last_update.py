@@ -21,7 +21,7 @@ GATEWAYS_MIN = 2000
 def basis(site: Site, now_s: float) -> bytes:
     """A digest of all that the files depend on, but for those of the gateways in the list's patch."""
     listed, shared = site.listing, site.shared
-    whole = listed.sensor_file.base or listed.sensor_file
+    whole = listed.sensor_file.stored.base or listed.sensor_file.stored
     first = next(each for each in site.configurations if each.sensor_file is whole)
     replicas = [(cell.id, sorted(cell.replicas)) for cell in listed.cells]
     facts = site.id, first.name, replicas, site.linked_plan(now_s).number, shared.kinds, shared.lateness_days

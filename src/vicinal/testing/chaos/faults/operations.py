@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from vicinal.core.quorums import Quorum
 from vicinal.live.schedule import sleep_until
 from vicinal.recording.list_columns import TERMS
+from vicinal.recording.row_changes import ACTION
 from vicinal.recording.sensors import write_sensors
 from vicinal.site import paths
 from vicinal.site.placement import REPLICAS
@@ -197,9 +198,11 @@ def blackout_in_edit(s: Nemesis) -> Fault:
 
 
 def _edited_list(s: Nemesis) -> list[str]:
+    """A run with an odd seed gives only the rows that change."""
     site, path = s.cluster.site, s.cluster.data / "sensors.csv"
     whole = site.plans[0].city
-    retired = spare_sensors(s.cluster.story, whole) if len(site.newest.city) == len(whole) else []
+    spares = spare_sensors(s.cluster.story, whole)
+    retired = spares if len(site.newest.city) == len(whole) else []
     write_sensors(whole, path)
     with path.open(newline="") as file:
         rows = [row for row in csv.DictReader(file) if row["sensor_id"] not in retired]
@@ -209,9 +212,16 @@ def _edited_list(s: Nemesis) -> list[str]:
         row.update(zip(TERMS, own or ("", "", ""), strict=True))
     moved = s.random.choice(rows)
     moved["lat"] = float(moved["lat"]) + METRE_DEGREES
+    headings = list(moved)
+    if by_row := s.cluster.story.seed % 2:
+        rows = [row for row in rows if row is moved or row["sensor_id"] in spares]
+        rows += [{"sensor_id": name, ACTION: "retire"} for name in retired]
+        headings.append(ACTION)
     with path.open("w", newline="") as file:
-        csv.writer(file).writerows([moved.keys(), *(row.values() for row in rows)])
-    return ["--sensors", str(path)]
+        writer = csv.DictWriter(file, headings)
+        writer.writeheader()
+        writer.writerows(rows)
+    return ["--changes" if by_row else "--sensors", str(path)]
 
 
 def _stamps(folders: list[Path]) -> list[tuple[Path, int]] | None:
