@@ -18,7 +18,7 @@ from vicinal.core.reports.report import FORMAT
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.settings.configuration import Mute, SensorCalibration
 from vicinal.recording.sensors import city_of
-from vicinal.site import sensor_file, shrinking
+from vicinal.site import plan, sensor_file, shrinking
 from vicinal.site.auth.ca import Authority
 from vicinal.site.cell_history import CellHistory
 from vicinal.site.edited_list import EditedList, changed_rows
@@ -180,9 +180,9 @@ def test_a_cells_history_has_all_its_sensors_and_each_list_that_changes_them(twi
         layout = twin.layout(cell, twin.configurations[configuration.number - 1].name)
         return table_of(layout.city)[: layout.owned]
 
-    for plan in site.plans:
-        for cell in plan.cells:
-            history = CellHistory(site, cell.id, site.last_of(plan))
+    for recut in site.plans:
+        for cell in recut.cells:
+            history = CellHistory(site, cell.id, site.last_of(recut))
             rows, numbers = [owned(cell.id, each) for each in history.configurations], history.lists()
             for each, before, after in zip(history.configurations[1:], rows, rows[1:], strict=False):
                 assert each in numbers or before == after
@@ -246,6 +246,33 @@ def test_an_edit_is_not_read_after_another_change_than_it_was_made_for(site, tmp
     shutil.copy(site.newest.path, rival.path / "plans")
     with pytest.raises(Damaged, match="another configuration"):
         Site.open(rival.path)
+
+
+def test_a_node_keeps_a_long_chain_so_that_its_first_bundle_reads_it(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(plan, "MANY_EDITS", 2)
+    bundle, city = shutil.copytree(site.path, tmp_path / "bundle"), site.newest.city
+    for window, count in enumerate((1, 1000, 1), 1):
+        decide(site, window, city := moved(city, count))
+    plan.keep_configurations(site.configurations, tmp_path / "data")
+    assert rows_of(Site.open(bundle, tmp_path / "data").newest.city) == rows_of(city)
+    assert len(files_in(tmp_path / "data")) == 4
+
+
+MISFITS = {
+    "other gateways": lambda cell: {"gateways": cell.gateways[:5] + cell.gateways[6:]},
+    "in no cell": lambda cell: {"districts": cell.districts[1:]},
+    "cannot use it": lambda cell: {"halo": (*cell.halo, "nowhere")},
+}
+
+
+@pytest.mark.parametrize("problem", MISFITS)
+def test_cells_that_do_not_fit_an_edited_list_are_refused(site, problem):
+    city = moved(site.newest.city)
+    change = work_out(site, Request(lambda _: Contents(city)), site.shared, site.shared, 1e9)
+    first, *others = change.cells
+    change = replace(change, cells=[msgspec.structs.replace(first, **MISFITS[problem](first)), *others])
+    with pytest.raises(InputError, match=problem):
+        write(site, 9, change)
 
 
 SPOILED = {

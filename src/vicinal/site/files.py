@@ -7,7 +7,7 @@ import re
 import secrets
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -69,6 +69,21 @@ def write_atomic(path: Path, data: bytes, mode: int = PUBLIC) -> None:
     sync(path.parent)
 
 
+def write_together(folder: Path, files: Sequence[tuple[str, bytes]], mode: int = PUBLIC) -> None:
+    """As `write_atomic` for each name, with their syncs shared. A crash may leave any of them unwritten."""
+    drafts = {folder / name: _draft_of(folder / name) for name, _ in files}
+    try:
+        for name, data in files:
+            write_new(drafts[folder / name], data, mode)
+        _sync_all(list(drafts.values()), folder)
+        for path, draft in drafts.items():
+            draft.replace(path)
+    finally:
+        for draft in drafts.values():
+            draft.unlink(missing_ok=True)
+    sync(folder)
+
+
 @contextmanager
 def new_folder(path: Path) -> Iterator[Path]:
     """Yields a draft that becomes `path`, synced, only if the block ends well. Never overwrites.
@@ -93,7 +108,7 @@ def new_folder(path: Path) -> Iterator[Path]:
             stack.enter_context(_held(draft))
         stack.callback(shutil.rmtree, draft, ignore_errors=True)
         yield draft
-        _sync_tree(draft)
+        _sync_all([*draft.rglob("*"), draft], draft)
         if filling:
             # Folders go last, so that data never stands without the files that say what it is.
             for part in sorted(draft.iterdir(), key=Path.is_dir):
@@ -116,8 +131,8 @@ def _held(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _sync_tree(folder: Path) -> None:
-    parts = [*folder.rglob("*"), folder]
+def _sync_all(parts: Sequence[Path], folder: Path) -> None:
+    """They are all in that folder."""
     if len(parts) <= _SINGLE_SYNCS_MAX or not _sync_file_system(folder):
         with ThreadPoolExecutor(32) as pool:  # The file system commits concurrent syncs together.
             list(pool.map(sync, parts))

@@ -35,7 +35,7 @@ from vicinal.site.auth.signatures import Sign, make_proof, proves
 from vicinal.site.cell import Cell as Cell
 from vicinal.site.differences import Differences, cells_after, settings_after
 from vicinal.site.edited_list import EditedList, ListSource
-from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
+from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic, write_together
 from vicinal.site.parts import EditedPart, Part, StoredPart
 from vicinal.site.pool import Pool
 from vicinal.site.sensor_file import Patch, SensorFile, encode_sensors
@@ -50,6 +50,8 @@ FORMAT = 8
 PARTS = tuple(stored_parts.TYPES)
 NAME_BYTES = 8
 LEAP_S = 60
+MANY_EDITS = 50
+"""From so many on, it is worth starting threads to copy them."""
 _PLAN_MAGIC = b"VICIPLAN"
 _PART_MAGIC, _PART_FORMAT = stored_parts.MAGIC, stored_parts.FORMAT
 _HEADER_FILE = re.compile(r"[0-9].*\.plan")
@@ -458,9 +460,16 @@ def write_packed(site_path: Path, packed: bytes) -> Path:
 
 def keep_configurations(chain: list[Configuration], data_dir: Path) -> None:
     """Copies all but the first to a node's data, which can then be read with a bundle of any age."""
+    folder, bare = data_dir / paths.LEARNED, list[tuple[str, bytes]]()
     for each in chain[1:]:
-        if not paths.plan_file(data_dir / paths.LEARNED, each.number).exists():
-            _write(data_dir / paths.LEARNED, each.checked_files())
+        if not (path := paths.plan_file(folder, each.number)).exists():
+            if len(files := each.checked_files()) > 1 or len(chain) < MANY_EDITS:
+                _write(folder, files)
+            else:
+                bare.append((path.name, files[0]))
+    if bare:
+        make_folder(folder / paths.PLANS)
+        write_together(folder / paths.PLANS, bare, SECRET)
 
 
 def copy_learned(source: Path, data_dir: Path) -> list[Path]:

@@ -12,6 +12,7 @@ import numpy as np
 
 from vicinal.core.errors import InputError, TooNew
 from vicinal.core.quantities.kinds import Kinds
+from vicinal.core.sensors.city import City
 from vicinal.core.sensors.delta import Delta
 from vicinal.core.sensors.traits import Traits
 from vicinal.core.settings.configuration import SharedSettings
@@ -19,8 +20,8 @@ from vicinal.core.settings.rules import check_timing
 from vicinal.core.timing import Timing
 from vicinal.site.cells import layout_of
 from vicinal.site.chain import Chain
-from vicinal.site.edited_list import EditedList, changed_rows
-from vicinal.site.parts import EditedPart, changes_in
+from vicinal.site.edited_list import EditedList, changed_rows, city_of_rows
+from vicinal.site.parts import EditedPart, StoredPart, changes_in
 from vicinal.site.plan import Cell, Configuration
 from vicinal.site.sensors import Sensors
 from vicinal.site.settings import check_periods
@@ -69,9 +70,15 @@ def _check_nodes(new: Configuration, chain: Chain) -> None:
 
 def _check_parts(old: Configuration, new: Configuration) -> None:
     """Decodes those that it replaces, but for the sensor list."""
-    own = {name: part.value for name, part in new.parts.items() if name != "city" and new.replaces(name, old)}
+    parts = {name: part for name, part in new.parts.items() if name != "city" and new.replaces(name, old)}
+    own = {name: part.value for name, part in parts.items() if isinstance(part, StoredPart)}
+    edits = {
+        name: changes_in(name, part.delta) for name, part in parts.items() if isinstance(part, EditedPart)
+    }
     codes = {each.code for each in new.signed_settings.kinds} if new.signed_settings else None
-    for each in own.get("corrections", ()):
+    for each in own.get("corrections") or [
+        each for each, is_added in edits.get("corrections", ()) if is_added
+    ]:
         _require(codes is None or each.kind in codes, f"{each.sensor!r} is calibrated for no known kind")
         terms = each.from_s, each.swapped_s, each.humidity_gain
         _require(all(map(math.isfinite, terms)), f"the calibration of {each.sensor!r} is no number")
@@ -81,11 +88,11 @@ def _check_parts(old: Configuration, new: Configuration) -> None:
         districts = {district for cell in new.cells for district in cell.districts}
         _require(districts.issuperset(places.districts), "a place is in no cell")
     if labels := own.get("labels"):
-        part = new.parts["labels"]
-        changed = changes_in("labels", part.delta).sensors if isinstance(part, EditedPart) else None
-        for district in {*labels.sensors, *labels.gateways} if changed is None else changed:
+        for district in {*labels.sensors, *labels.gateways}:
             labels.of_sensors(district)
             labels.of_gateways([district])
+    if labels := edits.get("labels"):
+        _require(labels.sensors.keys() == labels.gateways.keys(), "its labels lack a district")
 
 
 def _check_settings(settings: SharedSettings, timing: Timing) -> None:
@@ -105,7 +112,9 @@ def _check_sensors(old: Configuration, new: Configuration) -> None:
         return
     sensors = new.sensors
     if relisted and isinstance(new.sensor_file, EditedList):
-        _check_delta(old.sensors, sensors, new.sensor_file.delta)
+        _check_delta(old.sensors, sensors, delta := new.sensor_file.delta, kinds)
+        if not loses_kinds and _cells_follow(old, new, delta.gateways):
+            return
     in_cells = {gateway for cell in new.cells for gateway in cell.gateways}
     _require(in_cells == set(sensors.gateway_ids), "its cells have other gateways than its list")
     districts = {district for cell in new.cells for district in cell.districts}
@@ -123,23 +132,46 @@ def _check_sensors(old: Configuration, new: Configuration) -> None:
             _check_layout(new, cell, kinds)
 
 
-def _check_delta(old: Sensors, new: Sensors, delta: Delta) -> None:
+def _check_delta(old: Sensors, new: Sensors, delta: Delta, kinds: Kinds | None) -> None:
     """Rosters go by the gateways that it names, and layouts by its rows."""
     ranks, first_new = {row.rank for name in delta.gateways for row in old.rows_of(name)}, old.next_rank
     for rank, row in changed_rows(delta).items():
         _require(rank in ranks or rank >= first_new, "it changes a sensor of a gateway that it does not name")
         if row:
             _require(row.rank == rank and row.gateway in delta.gateways, f"{row.id!r} is out of place")
-            kinds = [kind for kind, *_ in new.look_up(row.id)]
-            _require(kinds.count(row.kind) == 1, f"{row.id!r} is listed twice")
+            codes = [code for code, *_ in new.look_up(row.id)]
+            _require(codes.count(row.kind) == 1, f"{row.id!r} is listed twice")
+    _check_values(city_of_rows(list(filter(None, changed_rows(delta).values()))), kinds)
+
+
+def _cells_follow(old: Configuration, new: Configuration, changed: Collection[str]) -> bool:
+    """Whether the cells plainly fit the list, given that the old ones did, and only those gateways differ."""
+    sensors, changed = new.sensors, set(changed)
+    districts = {name: set(sensors.district_sizes([name])) for name in changed}
+    gone, placed = {name for name in changed if not districts[name]}, set[str]()
+    for was, cell in zip(old.signed_cells, new.signed_cells, strict=True):
+        own = {name for name in changed if not districts[name].isdisjoint(cell.districts)}
+        if not (
+            set(was.districts).issubset(cell.districts)
+            and set(cell.gateways) == set(was.gateways).difference(changed) | own
+            and gone.isdisjoint(cell.halo)
+            and all(map(sensors.roster, set(cell.halo).difference(was.halo)))
+            and not sensors.district_sizes(cell.gateways[:1]).keys().isdisjoint(cell.districts)
+        ):
+            return False
+        placed.update(cell.districts)
+    return all(map(placed.issuperset, districts.values()))
 
 
 def _check_layout(new: Configuration, cell: Cell, kinds: Kinds | None) -> None:
-    city = new.sensors.of_gateways(cell.gateways + cell.halo)
+    _check_values(city := new.sensors.of_gateways(cell.gateways + cell.halo), kinds)
+    _require(layout_of(city, cell, new.timing, kinds or Kinds()).owned, f"cell {cell.id} has no sensors")
+
+
+def _check_values(city: City, kinds: Kinds | None) -> None:
     _require(np.isfinite([city.lat, city.lon]).all(), "a sensor has no position")
     if kinds:
         codes = {each.code for each in kinds}
         _require(codes.issuperset(np.unique(city.kind).tolist()), "a sensor is of no known kind")
     for packed in np.unique(city.traits).tolist():
         Traits.unpacked(packed)
-    _require(layout_of(city, cell, new.timing, kinds or Kinds()).owned, f"cell {cell.id} has no sensors")
