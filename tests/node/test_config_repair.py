@@ -9,6 +9,7 @@ from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster import config_repair
 from vicinal.replication.reconfiguration.messages import Packed
+from vicinal.site import shrinking
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Header, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
@@ -26,7 +27,7 @@ def flip_a_byte(path):
 def test_a_node_that_starts_with_damaged_sensor_lists_mends_them(make_tier):
     tier = make_tier()
     began, sensor = now() + 1, list(tier.rows)[1]
-    for rows in (without_a_sensor(tier), tier.rows):
+    for rows in (dict(reversed(without_a_sensor(tier).items())), tier.rows):  # A new order takes a file.
         tier.apply(rows)
         sleep_until(tier.site.plans[-1].first_window + 1)
     tier.kill("n1")
@@ -81,8 +82,9 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
 
 @pytest.mark.live
 @pytest.mark.parametrize("harm", [flip_a_byte, lambda path: path.unlink()], ids=["flipped", "deleted"])
-def test_an_old_list_is_mended_as_soon_as_its_damage_is_met(make_tier, harm):
+def test_an_old_list_is_mended_as_soon_as_its_damage_is_met(make_tier, monkeypatch, harm):
     """Its own turn would come after four minutes. Readers and late data may be the first to meet it."""
+    monkeypatch.setattr(shrinking, "ROWS_MAX", 0)
     tier = make_tier()
     tier.kill()
     site, first = Site.open(tier.site.path, tier.data("n1")), now() + 1

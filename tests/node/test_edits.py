@@ -24,11 +24,11 @@ from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
-PATCH_EVERY_EDIT = """
-from vicinal.site import sensor_file, shrinking
-shrinking.ROWS_MAX = 0
-sensor_file.PATCH_FROM_SENSORS, sensor_file.PATCH_SHARE_MAX = 0, 10
-"""
+STORING = {
+    "file": "",
+    "patch": "sensor_file.PATCH_FROM_SENSORS, sensor_file.PATCH_SHARE_MAX, shrinking.ROWS_MAX = 0, 10, 0",
+    "delta": "shrinking.FEW_ROWS = 1000",
+}
 
 
 @pytest.fixture
@@ -47,10 +47,12 @@ def open_rules(client):
 
 
 @pytest.mark.loaded
-@pytest.mark.parametrize("patched", [False, True])
-def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier, monkeypatch, patched):
-    if patched:
-        (tier.root / "sitecustomize.py").write_text(PATCH_EVERY_EDIT)
+@pytest.mark.parametrize("stored", STORING)
+def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier, monkeypatch, stored):
+    if setting := STORING[stored]:
+        (tier.root / "sitecustomize.py").write_text(
+            f"from vicinal.site import sensor_file, shrinking\n{setting}"
+        )
         monkeypatch.setenv("PYTHONPATH", str(tier.root), prepend=os.pathsep)
     client, began = tier.client(), now() + 1
     first, second, offline, leaving = list(tier.files)[:4]
@@ -68,8 +70,8 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier,
 
     assert "This is an edit" in tier.apply(rows, "--dry-run")
     assert "applies from" in tier.apply(rows)
-    assert (tier.site.newest.sensor_file.stored.base is not None) == patched
-    assert isinstance(tier.site.newest.sensor_file, EditedList) != patched
+    assert (tier.site.newest.sensor_file.stored.base is not None) == (stored == "patch")
+    assert isinstance(tier.site.newest.sensor_file, EditedList) == (stored == "delta")
     processes -= {child.pid for child in psutil.Process(tier.processes["n1"].pid).children()}
     tier.kill("n1")
     tier.watch()
