@@ -17,6 +17,7 @@ from vicinal.core.errors import Damaged, InputError
 from vicinal.core.reports.report import FORMAT
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.settings.configuration import Mute, SensorCalibration
+from vicinal.hub import lists
 from vicinal.recording.sensors import city_of
 from vicinal.site import plan, sensor_file, shrinking
 from vicinal.site.auth.ca import Authority
@@ -154,8 +155,8 @@ def test_gateways_get_the_same_terms_and_any_old_roster_is_found(twins):
     assert len(recent.general) < len(every)
     for name in {name for each in twin.configurations for name in each.sensors.gateway_ids}:
         ours, theirs = (
-            schedule_of(own, 9, lists, lambda each, name=name: each.sensors.roster(name), FORMAT)
-            for own, lists in ((site, recent.of(name)), (twin, every))
+            schedule_of(own, 9, chain, lambda each, name=name: each.sensors.roster(name), FORMAT)
+            for own, chain in ((site, recent.of(name)), (twin, every))
         )
         assert ours == theirs
         for each in twin.configurations:
@@ -171,6 +172,16 @@ def test_hubs_get_the_same_lists_whether_or_not_they_have_followed_each_edit(twi
         now_s = 0 if count % 2 else 10 * (count // 2) + 86_400 * ours.shared.lateness_days
         wanted = ListReader(lambda name: path_in(twin, name)).read(index_of(theirs, now_s))
         assert follower.read(index_of(ours, now_s)) == wanted
+
+
+def test_a_hub_knows_each_devices_kinds_in_each_term(twins):
+    terms = ListReader(lambda name: path_in(twins[0], name)).read(index_of(twins[0], 0)).terms
+    groups = lists._groups_by_term(terms)
+    *_, newest = every = [lists._kind_bits(each.values()) for each in groups]
+    for bits, other in zip(every, lists._differences(terms, groups, newest), strict=True):
+        assert other == {
+            name: bits.get(name, 0) for name in bits | newest if bits.get(name) != newest.get(name)
+        }
 
 
 def test_a_cells_history_has_all_its_sensors_and_each_list_that_changes_them(twins):
