@@ -39,3 +39,23 @@ since this machine's kernel has no `netem`. `tests/chaos/test_ledger_judge.py` s
 
 ## Runs
 
+They shared five cores, two or three at a time. The rigs were written during the first ones, and every change that followed a failure is named.
+
+| Rig, seed | Commit | Result |
+|---|---|---|
+| Both, 1 | 92e2bdfe | **Stopped:** the kernel lacks `netem`, so that fault was taken out |
+| `failures`, 1, four minutes | 92e2bdfe | **Failed.** Keyed posts counted twice while the hubs were cut apart, a known issue that ffae1e4b mended. The judge was wrong twice (changes 1 and 2) |
+| `upgrade`, 1 | 92e2bdfe | **Stopped:** senders retried stopped gateways until the rig starved its own readers. They now stop too |
+| `failures`, 2 | f24c2f3c | **Failed,** by the same double count, in 23 versions. With changes 1 and 2, all else held |
+| `upgrade`, 1 | 6476f906 | **Stopped:** `apply` rightly refused a whole list that took back an edit by row. The rig now gives `--overrule` |
+| `upgrade`, 1 | 71cf2454 | **Failed,** by the rig (change 3). All else held, both restores included |
+| `failures`, 3 | d3de42da | **Failed,** by the rig (changes 4 and 5). All else held |
+| `upgrade`, 2 | 9ec00e8b | **Stopped:** the rig could not fill a disk in one step while the node wrote, and its reader asked for a history that ended before it began |
+
+## Changes to the checks after a failure
+
+1. The feed and SQL had to have each result's newest version. The manual says that the raise after a restore is no revision, so an earlier version with the same value now passes.
+2. `observed` was taken for a count. Where retries put more readings in a window than it has periods, it is not, and the mean must now fit a set that has every confirmed reading.
+3. Senders repeated undated posts that had been refused. Such a repeat rightly counts at its own arrival. Only confirmed posts are now repeated.
+4. With nine possible readings, a wrong set could fit a mean by chance. The tolerance went from 2e-6 to 3e-7, and a reading counts twice only if every fitting set of two windows has it.
+5. A listed sensor's reading could never get 422. A gateway that was down during an edit refuses it by name until it hears the nodes, which the guarantees allow. Dated readings are now sent again for 55 s, and must be taken. An undated one may stay refused.
