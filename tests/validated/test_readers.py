@@ -115,6 +115,8 @@ def test_all_readers_agree_with_the_raw_hours_amended_by_hand(office, tmp_path):
     assert b"CC0-1.0" in stored["LICENCE.txt"] and not any(b"ana@" in each for each in stored.values())
     assert len(list((tmp_path / "store" / "validated").iterdir())) == 3
 
+    run("publish", site, "--out", tmp_path / "by command")
+    assert sites.rows_in(tmp_path / "by command") == sites.rows_in(office.out)
     run("export", site, "--validated", "--out", out := tmp_path / "hours.parquet")
     agree(pq.read_table(out).to_pylist(), expected)
     by_day = "--step", "day", "--tz", "Asia/Tokyo", "--from", "2023-11-16", "--to", "2023-11-17"

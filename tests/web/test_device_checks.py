@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from tests.api.rig import DARK, START_S, Rig, until
 from tests.quality.town import Town
+from tests.site.cities import vicinal
 from tests.web.town import visit
 from vicinal.core.timing import Timing
 from vicinal.quality.devices import Devices
@@ -64,3 +65,10 @@ def test_many_readers_start_one_check_and_its_failure_is_told(rig, monkeypatch):
     assert len(started) == 1
     monkeypatch.setattr(devices, "SENSORS_MAX", 35)
     assert "run `vicinal devices`" in rig.get("/map/devices", expect=400)["detail"]
+
+
+def test_a_node_with_only_its_own_bundle_can_check_a_site_that_needs_tokens(tmp_path):
+    with Rig(tmp_path / "site", timing=Timing(600, 60), secure=True) as rig:
+        rig.publish(FIRST)
+        vicinal("bundle", rig.site.path, "--node", "n1", "--out", tmp_path / "n1")
+        assert len(asyncio.run(devices._table_of(tmp_path / "n1"))) == 36

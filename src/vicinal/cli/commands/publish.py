@@ -5,14 +5,19 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.commands.export import OUTAGE_S, ValidatedOption
+from vicinal.cli.commands.export import OUTAGE_S
 from vicinal.cli.progress import progress_bars
 
 
 def command(
     folder: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, or a reader's bundle.")],
     out: Annotated[str, typer.Option(metavar="DIR_OR_URL", help="A folder, or s3://BUCKET/PREFIX.")],
-    validated: ValidatedOption = False,
+    validated: Annotated[
+        bool | None,
+        typer.Option(
+            "--validated/--as-read", help="Which hours.", show_default="validated, if there is a desk"
+        ),
+    ] = None,
 ) -> None:
     """Bring static open data up to date: daily files, the last hour as GeoJSON, and a public page.
 
@@ -24,9 +29,12 @@ def command(
     from vicinal.opendata.publisher import Publisher
     from vicinal.quality.source import Published
     from vicinal.recording.tables.times import format_time
+    from vicinal.site import paths
     from vicinal.validated.files import ValidatedFiles
 
     chosen = settings.load(folder)
+    if validated is None:
+        validated = (folder / paths.DESK).exists()
     with (
         Client.for_site(folder, OUTAGE_S) as client,
         shelf.opened(out, folder, chosen) as store,
