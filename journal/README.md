@@ -144,6 +144,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The link port under a crowd](link-port.md)
 - [50,000 gateways that all reconnect](reconnections.md)
 - [Reports as datagrams](datagrams.md)
+- [Failover in a large site](failover.md)
 - [Devices with no gateway, as the site and the nodes see them](groups.md)
 - [The cost of a report, from the socket to the block](report-cost.md)
 - [Packs, and plain batches](packs.md)

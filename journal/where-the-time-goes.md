@@ -107,3 +107,5 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 50,000 gateways? Six shared cores cannot carry that load. The smallest cluster that can has three 2-core nodes 20 ms apart, six machines of gateways and one observer.
 
 `many` itself needs 32 cores, which this machine could not spare. So one borrowed machine ran it with each window's phases logged, to show what its wait consists of.
+
+**The next question** needs the full size again: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?

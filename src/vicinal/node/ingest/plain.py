@@ -24,7 +24,7 @@ PADDING_BYTES_MAX = 128
 UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
-class _PlainBatch(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+class PlainBatch(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     """The fields of `Batch` that this path knows what to do with. Gateways leave out those that are unset."""
 
     gateway: str
@@ -49,7 +49,7 @@ class _PlainBatch(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 
 
 decode_batch = msgspec.msgpack.Decoder(Batch).decode
-_decode_plain = msgspec.msgpack.Decoder(_PlainBatch).decode
+_decode_plain = msgspec.msgpack.Decoder(PlainBatch).decode
 _decode_report = msgspec.msgpack.Decoder(Report).decode
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -84,7 +84,7 @@ class Convoy(msgspec.Struct, gc=False):
     cells: tuple[str, ...]
     arrivals: list[Arrival]
     pack: Pack
-    news: list[Arrival]
+    news: list[PlainBatch]
     """Those that may change their gateways' statuses."""
 
     def submissions(self) -> list[Submission]:
@@ -113,7 +113,7 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
     groups: defaultdict[tuple[int, tuple[str, ...]], list[int]] = defaultdict(list)
     others, taken = list[Arrival](), list[Arrival]()
     bodies, reports, rosters, sent_s = [], [], [], {}
-    now_s, booted_s, format_max, news = terms.now_s, terms.booted_s, terms.format_max, set()
+    now_s, booted_s, format_max, news = terms.now_s, terms.booted_s, terms.format_max, {}
     watched, troubled = terms.watched, terms.troubled
     for arrival in arrivals:
         try:
@@ -160,7 +160,7 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
             or batch.guesses
             or gateway in troubled
         ):
-            news.add(len(taken))
+            news[len(taken)] = batch
         groups[id(known), route.owners].append(len(taken))
         taken.append(arrival)
         bodies.append(body)
@@ -177,6 +177,6 @@ def sort_round(arrivals: list[Arrival], terms: Terms) -> Sorted:
                 reports[sound[0]].window, [bodies[at] for at in sound], [each.gateway for each in its]
             )
             convoys.append(
-                Convoy(lead, cells, its, pack, [taken[at] for at in sound if at in news] if news else [])
+                Convoy(lead, cells, its, pack, [news[at] for at in sound if at in news] if news else [])
             )
     return Sorted(convoys, others, sent_s)

@@ -14,7 +14,7 @@ from vicinal.node.cluster.witnesses import named_by
 from vicinal.node.ingest.admission import Admission
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.late_edits import LateEdits
-from vicinal.node.ingest.plain import Convoy, RouteOf, Terms, decode_batch, sort_round
+from vicinal.node.ingest.plain import Convoy, RouteOf, Terms, sort_round
 from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.receipts import Receipts
 from vicinal.node.ingest.routing_table import Routes
@@ -78,7 +78,7 @@ class PlainPath:
         self._clock.hear_steady_gateways(sent_s, at_s)
         self._member.witnesses.hear_gateway(convoys[0].lead.batch)
         fallen_back = [name for each in convoys if each.lead.batch.fell_back for name in each.pack.gateways]
-        news = [decode_batch(arrival.body) for each in convoys for arrival in each.news]
+        news = [batch for each in convoys for batch in each.news]
         self._statuses.note_plain(news, fallen_back, now_s)
 
     def _terms(self, now_s: float, at_s: float) -> Terms:

@@ -3,6 +3,7 @@
 import math
 
 from vicinal.core.reports.report import TOLERANCE_S, Batch
+from vicinal.node.ingest.plain import PlainBatch
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.ingest.submission import Submission, skew_text
 from vicinal.schema.upstream import GatewayStatus
@@ -55,20 +56,20 @@ class GatewayStatuses:
                 ours = self._routes.trouble(batch) if batch.plan < plan else ""
             self._note_news(batch, ours, now_s)
 
-    def note_plain(self, batches: list[Batch], fallen_back: list[str], now_s: float) -> None:
+    def note_plain(self, batches: list[PlainBatch], fallen_back: list[str], now_s: float) -> None:
         """For a round's plain batches. It needs only those with news, or from a `troubled` gateway."""
         self._stalled_s(now_s)
         self._fell_back_s |= dict.fromkeys(fallen_back, now_s)
         for batch in batches:
             self._note_news(batch, "", now_s)
 
-    def _note_news(self, batch: Batch, ours: str, now_s: float) -> None:
+    def _note_news(self, batch: Batch | PlainBatch, ours: str, now_s: float) -> None:
         guesses = self._own_guesses(batch, now_s) if batch.guesses else []
         news = ours or batch.notices or batch.dropped or batch.backlog or batch.withheld or guesses
         if news or batch.gateway in self.troubled:
             self._keep(batch, ours, guesses, now_s)
 
-    def _own_guesses(self, batch: Batch, now_s: float) -> list[str]:
+    def _own_guesses(self, batch: Batch | PlainBatch, now_s: float) -> list[str]:
         """Gateways that share their settings all make the same guesses, which would swell every status."""
         own = []
         for text in (each[:NOTICE_CHARACTERS_MAX] for each in batch.guesses[:NOTICES_MAX]):
@@ -80,7 +81,7 @@ class GatewayStatuses:
             del self._guessers[next(iter(self._guessers))]
         return own
 
-    def _keep(self, batch: Batch, ours: str, guesses: list[str], now_s: float) -> None:
+    def _keep(self, batch: Batch | PlainBatch, ours: str, guesses: list[str], now_s: float) -> None:
         if batch.steady and batch.sent_s < self._sent_s.get(batch.gateway, -math.inf) <= now_s + TOLERANCE_S:
             return
         self._sent_s[batch.gateway] = batch.sent_s

@@ -28,6 +28,8 @@ HUB_FAILOVER_S = 1.0
 FEW_SHARE, FEW_MIN = 0.03, 2
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
+LULL_WINDOWS = 3
+"""A draft goes by the quickest of so many, since a start or a fault makes several slow."""
 MEMORY_WINDOWS = 30
 STRAGGLER_SHARE = 0.0015
 """The grace allows for all but about this share of recent reports, and then adds a margin."""
@@ -164,8 +166,8 @@ class Arrivals:
         return self.expected - self.missing(max(self.concluded, default=-1))
 
     def lull_s(self, window: int) -> float:
-        """When, after the close, the window's reports are usually all in, and have stopped coming."""
-        usual_s = median_low([each[-1] for each in self._slowest_s] or [self.grace_s])
+        """When, after the close, the window's reports have lately all been in, and have stopped coming."""
+        usual_s = min([each[-1] for each in self._slowest_s][-LULL_WINDOWS:] or [self.grace_s])
         return min(max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2, self._limit_s)
 
     def all_back_s(self, window: int, resumed_s: float) -> float:

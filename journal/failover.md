@@ -1,0 +1,62 @@
+# Failover in a large site
+
+## The problem
+
+With datagrams, a node's death no longer resets a connection, so its gateways must time out. Two regressions against ec1130d2 followed.
+
+- Five of ten `large` simulations estimated live gateways when a node failed.
+- `many` waited longer at the kill in every run, and its median wait did not fall although its CPU did.
+
+These are medians of three runs in turn, on a quiet 32-core machine with three 2-core nodes. `many` ran for six windows.
+
+| | ec1130d2 | 8622b6b5 | Target |
+|---|---|---|---|
+| `many`: intake, core-s a window | 20.4 | 10.2 | 0.3 times |
+| All CPU | 30.6 | 19.4 | |
+| Median wait | 2.63 s | 2.86 s | 1.3 s |
+| Worst wait | 5.00 s | 6.18 s | 3 s |
+| Nodes' memory | 7.2 GB | 5.3 GB | |
+| Steady intake | Not run | 80 µs | 71 µs |
+| 800 gateways: CPU, core-s a window | 3.06 | 2.58 | |
+| Their median wait | 0.33 s | 0.39 s | No slower |
+
+Only the new commit's runs of 800 gateways had another benchmark on the machine's other cores. `many` needed a patch to the bench, which it now has.
+
+## Why live gateways were estimated
+
+The guess had been CoAP's timers. A trace of every request in the failing seeds showed five other causes, and the timers in none.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 740212 | Each end worked out the hedge from its own mean wait. After a stall a gateway had 2.25 s, and the node 1.5 | The receipt tells it. A node waits for the longest that it, or a peer, has lately told |
+| 740215 | One late receipt made a gateway take the nodes for crowded, and so hedge after 7 s | That holds only for HTTPS, where a hedge may cost a handshake |
+| 740221 | A node that had answered no datagram waited for no hedge | Heartbeats carry it |
+| 740221 | Once most of a dead node's gateways had come, the rest no longer stood out as a broken path | It waits up to 3.5 s while over 0.1% of the expected gateways are that node's, and missing |
+| 740212, after those | After a blackout the send budget allowed one datagram a window, which twice went to a node that was down | A new report always tries two replicas, and ends a request that has waited 3 s |
+
+A fresh seed, 740107, then showed a sixth. UDP was blocked, and the only open connection was to the first replica, so the hedge went as a datagram. Now that connection is tried beside it.
+
+Silent nodes now get two datagrams a window from each gateway, where they got one. Gateways had sent seven in the run that [collapsed](datagrams.md#a-collapse-on-real-machines).
+
+## What `many`'s wait consists of
+
+One run on a borrowed 32-core virtual machine, with the changes above. A fifth of its time was stolen, and it took half as much CPU again as the quiet one.
+
+| Window | Gathered | Built | Chosen | What it waited for |
+|---|---|---|---|---|
+| Calm | 1.4 to 1.7 s | 1.5 to 2.2 | 2.0 to 2.3 | One thread takes 16,700 reports |
+| An outage's first | 1.7 to 1.8 | 2.1 to 2.7 | 4.1 to 4.5, and 5.7 for the worst cell | The hedge, of 3 s, since an outage looks like blocked UDP. Then nine votes at once |
+| The kill | 4.5 to 5.1 | 5.0 to 6.6 | 5.5 to 6.7 | The hedge again, then the dead node's reports, then five builds on two workers |
+| Two nodes | 1.7 to 2.1 | 2.1 to 4.3 | 2.2 to 4.4 | The cells with thousands of dead gateways take 1.2 to 2.2 s to build |
+
+Gateways send within 0.4 s of the close, so their spread is not the limit. Five of the six windows have some event, so the median is not that of a calm window.
+
+| Cause | Change |
+|---|---|
+| The hedge was three times the mean wait of the last 40 to 80 s, which a cold start held at its limit | It is 1.25 times the wait of the last close's last receipts. A first copy leaves no later than those |
+| The standby's context was made after two minutes on average, so half of a failover needed a challenge | After 30 s |
+| A peer whose heartbeat took 0.25 s lost its turn, so replicas outbid each other in most windows | A large site allows a fifth of `patience_s` |
+| A replica took itself for slow by the noise in its timings, and one node then built seven cells of nine | The margin grows with `patience_s` |
+| Revisions, backlog and learning began 3 s after a close, while live blocks were still being built | They wait for up to 7 s |
+
+These were not timed apart.
