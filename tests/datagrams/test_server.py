@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import sys
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -12,9 +13,10 @@ from tests.datagrams.ends import KID, SECRET, OneToken, post
 from tests.native import needs_extension
 from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
-from vicinal.node.ingest import udp
+from vicinal.node.ingest import datagrams, udp
 from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.hedges import Hedges
+from vicinal.site.gateway_file import Secret
 
 linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's loopback and SO_REUSEPORT")
 
@@ -90,6 +92,38 @@ def test_each_of_many_callers_gets_its_own_answer_whatever_its_length(port, host
 
     with contextlib.ExitStack() as stack:
         uvloop.run(story(stack))
+
+
+def test_a_long_queue_is_read_by_rank_and_each_rank_is_passed_on(monkeypatch):
+    class Port:
+        def read(self):
+            return [(waiting.pop(), None) for _ in range(len(waiting))]
+
+        def send(self, data, _):
+            answers.append(data)
+
+    def take_round(arrivals):
+        for each in arrivals:
+            taken.append(each.gateway)
+            each.reply(200, b"stored")
+
+    async def story():
+        keyring = Mock(serials=lambda: ["1"], revision=int, holder=lambda proof: (proof, True))
+        keyring.secrets = lambda kid: (str(kid[-1] % 3), [Secret(kid, "1")])
+        ranking = datagrams.Ranking(lambda gateway: int(gateway or 0), lambda: taken.append("passed on"))
+        server = DatagramServer(keyring, take_round, 10, ranking)
+        server._port, clients = Port(), [OscoreClient(kid := at.to_bytes(7), kid) for at in range(240)]
+        for _ in range(3):
+            waiting.extend(client.request(b"report") for client in clients)
+            del taken[:], answers[:]
+            await server.drained()
+            for client in clients:
+                any(map(client.hear, answers))
+
+    waiting, answers, taken = [], [], []
+    monkeypatch.setattr(datagrams, "PASS_ON_S", -1)
+    asyncio.run(story())
+    assert taken == [*"0" * 80, "passed on", *"1" * 80, "passed on", *"2" * 80]
 
 
 def test_the_hedge_follows_the_last_receipts_and_a_node_waits_for_what_it_has_told():

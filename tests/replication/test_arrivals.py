@@ -10,11 +10,11 @@ TIMING = Timing()
 GATEWAYS = [f"g{number}" for number in range(800)]
 
 
-def play(arrivals, window, delays_s):
+def play(arrivals, window, delays_s, large=False):
     """When the window falls due, and how many of its reports come after that."""
     close_s = TIMING.close_s(window)
-    arrivals.begin(window, frozenset(GATEWAYS))
-    due_s, missed = None, 0
+    arrivals.begin(window, frozenset(GATEWAYS), large)
+    due_s, missed, delay_s = None, 0, 0.0
     for gateway, delay_s in sorted(delays_s.items(), key=lambda item: item[1]):
         if due_s is None and arrivals.due_s(window, False) <= delay_s:
             due_s = arrivals.due_s(window, False)
@@ -31,6 +31,14 @@ def settled():
     for window in range(10):
         play(arrivals, window, dict.fromkeys(GATEWAYS, 0.05))
     return arrivals
+
+
+def test_after_a_silence_of_all_a_large_site_waits_for_all_until_no_more_are_returning():
+    arrivals, waited = settled(), []
+    for window, count in enumerate((0, 1, 400, 700, 700, 700), 10):
+        play(arrivals, window, dict.fromkeys(GATEWAYS[:count], 0.05), large=True)
+        waited.append(len(arrivals.expected))
+    assert waited == [800, 800, 800, 800, 800, 700]
 
 
 def test_only_the_first_window_of_an_outage_waits():

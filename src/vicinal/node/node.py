@@ -31,7 +31,7 @@ from vicinal.node.cluster.member import Listeners, Member
 from vicinal.node.diagnosis.causes import diagnose
 from vicinal.node.diagnosis.monitor import Monitor
 from vicinal.node.holdings import Holdings
-from vicinal.node.ingest.datagrams import DatagramServer
+from vicinal.node.ingest.datagrams import DatagramServer, Ranking
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
 from vicinal.node.ingest.hubs import HubIngest
@@ -144,7 +144,10 @@ class Node:
         )
         self._keyring = NodeKeyring(paths.node_key(site.path, name), access)
         self._datagrams = DatagramServer(
-            self._keyring, self._ingest.take_round, site.settings.timing.window_s
+            self._keyring,
+            self._ingest.take_round,
+            site.settings.timing.window_s,
+            Ranking(self._forwarder.rank, self._ingest.hurry),
         )
         self._frontends = Frontends([str(site.path), name], access, self._ingest, background)
         self._link = Link(

@@ -230,6 +230,10 @@ class Replica:
                 self._intake.hurry()
         return stored
 
+    def hurry(self) -> None:
+        """Stores the live reports that it has taken, without waiting for more."""
+        self._intake.hurry()
+
     def hear_halo(self, window: int, gateways: Iterable[str]) -> None:
         """Publishing waits for a neighbouring cell's gateways as it does for this cell's."""
         if (now_s := self._clock.now_s(monotonic_s())) is not None:

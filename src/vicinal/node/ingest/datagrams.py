@@ -1,7 +1,8 @@
 """Takes gateways' batches as datagrams.
 
 The sockets are emptied into a queue at once, since the kernel drops what does not fit. The queue is decrypted
-and handed on in rounds, between which the event loop serves the peers.
+and handed on in rounds, between which the event loop serves the peers. It goes by rank, so that one cell can
+be built while the next is read.
 
 Under overload some must be served in time, or none stops calling. So rounds keep half of the loop's time, a
 long queue is served from its newest end, and gateways that need a challenge wait for all that do not.
@@ -10,10 +11,12 @@ long queue is served from its newest end, and gateways that need a challenge wai
 import asyncio
 import logging
 import math
-from collections import Counter, deque
+import sys
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 from time import monotonic
+from typing import NamedTuple
 
 from vicinal.aio import Signal
 from vicinal.core.reports import coap
@@ -33,15 +36,33 @@ NEWEST_FIRST_S = 3.0
 _Queue = deque[tuple[bytes, udp.Source, float]]
 """Datagrams, each with the time at which it was read, oldest first."""
 CROWDED_QUEUE_S, CROWDED_S = 2.5, 12.0
+PASS_ON_S = 0.15
+"""Between calls of `Ranking.pass_on`, each of which costs every cell a sync."""
+_NEWCOMERS = sys.maxsize
+"""The rank of the datagrams that need a challenge."""
+
+
+class Ranking(NamedTuple):
+    rank: Callable[[str], int] = lambda gateway: 0
+    """The lowest goes first."""
+    pass_on: Callable[[], None] = lambda: None
+    """Called when a rank has been read and others wait, so that its reports wait for no more company."""
 
 
 class DatagramServer:
     def __init__(
-        self, keyring: Keyring, take_round: Callable[[list[Arrival]], None], window_s: float = 10
+        self,
+        keyring: Keyring,
+        take_round: Callable[[list[Arrival]], None],
+        window_s: float = 10,
+        ranking: Ranking | None = None,
     ) -> None:
+        self._ranking = ranking or Ranking()
+        self._passed_on_s, self._has_read_a_rank = -math.inf, False
         self._oscore, self._take_round = OscoreServer(keyring, self._send), take_round
         self._port: udp.UdpPort | None = None
-        self._queue, self._newcomers = _Queue(), _Queue()
+        self._queues = defaultdict[int, _Queue](_Queue)
+        """By rank. None is empty."""
         self._left_s = math.inf
         """When the last round left some waiting."""
         self._next_round: asyncio.Handle | None = None
@@ -85,8 +106,7 @@ class DatagramServer:
             asyncio.get_running_loop().remove_reader(self._port.fileno())
             self._port.close()
         self._port = self._next_round = None
-        self._queue.clear()
-        self._newcomers.clear()
+        self._queues.clear()
 
     async def drained(self) -> None:
         """Returns once all that had reached this machine has been handed on."""
@@ -94,7 +114,7 @@ class DatagramServer:
         while self._read() >= udp.READS_MAX and self.counters["link_datagrams"] - before < QUEUED_MAX:
             await asyncio.sleep(0)
         read_s = monotonic()
-        while any(each and each[0][2] <= read_s for each in (self._queue, self._newcomers)):
+        while any(each[0][2] <= read_s for each in self._queues.values()):
             await self._progress.wait(STALE_S)
 
     def busy(self) -> bool:
@@ -117,12 +137,16 @@ class DatagramServer:
 
     def _read(self) -> int:
         """Returns how many there were."""
-        now_s, room = monotonic(), QUEUED_MAX - len(self._queue) - len(self._newcomers)
-        read = [(data, source, now_s) for data, source in self._port.read()] if self._port else []
-        self._queue += read[:room]
+        queues, now_s, read = self._queues, monotonic(), self._port.read() if self._port else []
+        room = QUEUED_MAX - sum(map(len, queues.values()))
+        # Ranks would change nothing in a short queue, and starve the last cells of a crowded node.
+        is_ranked = bool(queues or len(read) > REQUESTS_AT_ONCE) and not self.crowded()
+        rank, sender_of = self._ranking.rank, self._oscore.seeming_sender
+        for data, source in read[:room]:
+            queues[rank(sender_of(data)) if is_ranked else 0].append((data, source, now_s))
         self.counters["link_datagrams"] += len(read)
         self.counters["link_datagrams_shed"] += max(len(read) - room, 0)
-        if self._queue and not self._next_round:
+        if queues and not self._next_round:
             self._round()
         return len(read)
 
@@ -137,32 +161,45 @@ class DatagramServer:
             self._round()
 
     def _round(self) -> None:
-        queue, newcomers, now_s = self._queue, self._newcomers, monotonic()
+        queues, now_s = self._queues, monotonic()
         end_s, self._next_round = now_s + min(max(now_s - self._left_s, SLICE_S), SLICE_S_MAX), None
         self._oscore.follow_keys()
-        for each in queue, newcomers:
+        for rank, each in list(queues.items()):
             if len(each) > REQUESTS_AT_ONCE and now_s - each[0][2] > CROWDED_QUEUE_S:
                 self._crowded_s = now_s
             while each and now_s - each[0][2] > STALE_S:
                 each.popleft()
                 self.counters["link_datagrams_shed"] += 1
+            if not each:
+                del queues[rank]
         self._next_round = asyncio.get_running_loop().call_soon(self._count_down, TURNS_BETWEEN)
-        while (queue or newcomers) and (now_s := monotonic()) < end_s:
+        while queues and (now_s := monotonic()) < end_s:
             arrivals = self._hear_some(now_s)
             self.counters["link_datagrams_taken"] += len(arrivals)
             self._take_round(arrivals)
-        self._left_s = monotonic() if queue or newcomers else math.inf
-        if self._next_round and not (queue or newcomers):
+            if self._has_read_a_rank and now_s > self._passed_on_s + PASS_ON_S:
+                self._passed_on_s, self._has_read_a_rank = now_s, False
+                self._ranking.pass_on()
+        self._left_s = monotonic() if queues else math.inf
+        if self._next_round and not queues:
             self._next_round.cancel()
             self._next_round = None
         self._progress.fire()
 
     def _hear_some(self, now_s: float) -> list[Arrival]:
-        queue, hear, answer, arrivals = self._queue or self._newcomers, self._oscore.hear, self._reply, []
+        queue, hear, answer, arrivals = (
+            self._queues[rank := min(self._queues)],
+            self._oscore.hear,
+            self._reply,
+            [],
+        )
         take = queue.pop if now_s - queue[0][2] > NEWEST_FIRST_S else queue.popleft
-        postpone = self._postpone if queue is self._queue else None
-        for _ in range(min(len(queue), REQUESTS_AT_ONCE if postpone else CHALLENGES_AT_ONCE)):
-            data, sender, read_s = take()
+        postpone = None if rank == _NEWCOMERS else self._postpone
+        some = [take() for _ in range(min(len(queue), REQUESTS_AT_ONCE if postpone else CHALLENGES_AT_ONCE))]
+        if not queue:
+            del self._queues[rank]
+            self._has_read_a_rank = bool(self._queues) and not self.crowded()
+        for data, sender, read_s in some:
             if each := hear(data, sender, read_s, postpone):
                 reply, waited_s = partial(answer, each), now_s - read_s
                 arrivals.append(
@@ -172,9 +209,8 @@ class DatagramServer:
 
     def _postpone(self, data: bytes, sender: udp.Source, read_s: float) -> None:
         """It keeps the newcomers' order, and they wait as long."""
-        self._newcomers.append(
-            (data, sender, max(read_s, self._newcomers[-1][2]) if self._newcomers else read_s)
-        )
+        newcomers = self._queues[_NEWCOMERS]
+        newcomers.append((data, sender, max(read_s, newcomers[-1][2]) if newcomers else read_s))
 
     def _reply(self, request: Request[udp.Source], status: int, body: bytes) -> None:
         if len(body) > request.room:

@@ -52,6 +52,12 @@ class Forwarder:
     def rank(self, gateway: str) -> int:
         return 0 if gateway in self._first else self._in_use.rank.get(gateway, 0)
 
+    def hurry(self) -> None:
+        """Has the reports that it was given stored and sent without waiting for more."""
+        for cell in self._cells.values():
+            with suppress(Unavailable):
+                cell.replica.hurry()
+
     def connected(self, gateway: str) -> None:
         for cell in self._cells.keys() & self._in_use.waiting_cells.get(gateway, ()):
             with suppress(Unavailable):

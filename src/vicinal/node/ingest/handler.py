@@ -156,6 +156,11 @@ class Ingest:
         self._take(arrivals)
         self.flush_if_full()
 
+    def hurry(self) -> None:
+        """As `flush`, but the replicas wait for no more either."""
+        self.flush()
+        self._forwarder.hurry()
+
     def flush_if_full(self) -> None:
         if len(self._queue) >= ROUND_BATCHES or self._queued_bytes >= ROUND_BYTES:
             self.flush()

@@ -41,6 +41,8 @@ _USUAL_ENVELOPE = re.compile(
     rb"(\x44\x02.{6})\x9d(?:\x15\x19(.)|\x16\x1a(..)|\x17\x1b(...))\x18(.{24})(.{7})\xff(?=.)", re.DOTALL
 ).match
 """As our gateways frame a request: head, Partial IV in one of three groups, ID Context and Sender ID."""
+_USUAL_FLAGS_AT, _USUAL_KID_AT = 10, 36
+"""The flags end in the length of the Partial IV, by which the Sender ID comes later."""
 _USUAL_POST = b"%c%b" % (coap.POST, coap.inner_options(b"", bytes(coap.ECHO_BYTES))[: -coap.ECHO_BYTES])
 _USUAL_BODY_AT = len(_USUAL_POST) + coap.ECHO_BYTES + 1
 _ANSWER = b"%%c%c%%b%b\xff%%b" % (coap.CHANGED, coap.oscore_option(b""))
@@ -130,6 +132,12 @@ class OscoreServer(Generic[Source]):
         """Call it before each round of requests."""
         if (now := (self._keyring.serials(), self._keyring.revision())) != (self._serials, self._revision):
             self._epoch, (self._serials, self._revision) = self._epoch + 1, now
+
+    def seeming_sender(self, data: bytes) -> str:
+        """The gateway that a usual datagram names, if it has a context. Nothing has been checked."""
+        at = _USUAL_KID_AT + data[_USUAL_FLAGS_AT] % 8 if len(data) > _USUAL_KID_AT else 0
+        session = self._sessions.get(data[at : at + SENDER_ID_BYTES])
+        return session.gateway if session else ""
 
     def hear(
         self, data: bytes, source: Source, came_s: float, postpone: Postpone[Source] | None = None

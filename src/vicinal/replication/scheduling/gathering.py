@@ -12,6 +12,7 @@ from typing import Any
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.reports.hedging import HEDGE_S_MIN
 from vicinal.core.reports.report import HOLD_WINDOWS
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
@@ -172,12 +173,20 @@ class Gatherer:
             self.arrivals.concluded.add(window - 1)
         if window - 1 in self.arrivals.concluded and not self._troubled(window):
             self._homes = self._via.get(window - 1, {})
-        self.arrivals.begin(window, self._intake.gateways(window)[1])
+        self.arrivals.begin(window, self._intake.gateways(window)[1], self._returns_slowly(window))
         for old in [each for each in self._reports if each < window and each not in live]:
             del self._reports[old]
         for old in [each for each in self._via if each + 1 < window and each + 1 not in live]:
             del self._via[old]
         self.backlog_taken = 0
+
+    def _returns_slowly(self, window: int) -> bool:
+        """See `Arrivals.begin`. A replica that was away alone has only missed the gateways."""
+        since_s = self.age_s(window - 3)
+        was_away_alone = window - 2 not in self.arrivals.concluded and any(
+            peer.taking_s > since_s for peer in self._peers.heard().values()
+        )
+        return self._intake.patience_s() > HEDGE_S_MIN and not was_away_alone
 
     def end(self, window: int) -> None:
         """Called when the window is no longer live."""

@@ -26,6 +26,8 @@ FAILOVER_S = 0.35
 HUB_FAILOVER_S = 1.0
 """Added where hubs report. One may wait for a twin that has just failed, and all its groups are then late."""
 FEW_SHARE, FEW_MIN = 0.03, 2
+RETURNING_SHARE = 0.02
+"""After a silence of all, all are expected for as long as each window brings back more than this share."""
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
 LULL_WINDOWS = 3
@@ -78,7 +80,7 @@ class Arrivals:
         """By peer: its boot, and how many of its `returns` it has told of. Each close begins a new one."""
         self._returning_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
-        self._has_groups = False
+        self._has_groups = self._recovering = False
         self._closed = -1
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
@@ -128,12 +130,18 @@ class Arrivals:
         first = max(len(self._returned) - (self.returns - known), 0)
         return list(filter(self.returning.__contains__, self._returned[first:]))
 
-    def begin(self, window: int, roster: Set[str]) -> None:
-        """Called at each window's close. `roster` has all the gateways that could report."""
+    def begin(self, window: int, roster: Set[str], returns_slowly: bool = False) -> None:
+        """Called at each window's close. `roster` has all the gateways that could report.
+
+        A large site `returns_slowly` from a silence of all, since its gateways then try only at closes.
+        """
         before, everyone = self._heard.get(window - 1, self._nobody), self.numbering.set_of(roster)
+        earlier = self._heard.get(window - 2, self._nobody)
+        is_growing = len(before - earlier) > RETURNING_SHARE * len(everyone)
+        self._recovering = returns_slowly and (not earlier or (self._recovering and is_growing))
         if window - 1 in self.concluded:
             self.learn(window - 1)
-            self.expected = before or everyone
+            self.expected = everyone if self._recovering else before or everyone
         else:
             self.expected = (self.expected or everyone) | before
         if back := self.returning | self._returning_elsewhere:
