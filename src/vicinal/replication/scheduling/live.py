@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from vicinal.aio import Background, monotonic_s, surviving, until_tick_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.reports.hedging import HEDGE_S_MAX
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Builder, Intake, ReplicaConfig
@@ -21,6 +22,8 @@ from vicinal.replication.timeline import STEP_S
 log = logging.getLogger(__name__)
 FAILOVER_DELAY_S = 0.9
 """How long each prompt peer ahead of us gets, from when this replica could have built the block."""
+FAILOVER_PATIENCES = 0.5
+"""A large site's peers get longer, since a build in an outage takes them up to 2 s."""
 TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
 ARRIVING_S = 6.0
@@ -149,6 +152,7 @@ class LiveScheduler:
     async def _see_to(self, window: int) -> None:
         awaited_s, in_order_s, draft, hedging = monotonic_s(), math.inf, True, False
         poll_s = POLL_S * math.sqrt(self._intake.cells)
+        turn_s = max(FAILOVER_DELAY_S, min(FAILOVER_PATIENCES * self._intake.patience_s(), HEDGE_S_MAX))
         deadline_s = awaited_s + max(LIVE_S - self._gatherer.age_s(window), FAILOVER_DELAY_S)
         while not await self._state.serial(window):
             # It may have been begun by a time that was then found wrong.
@@ -157,7 +161,7 @@ class LiveScheduler:
             ahead = self._ahead(window)
             if self._is_left_to(ahead, window, hedging):
                 awaited_s = monotonic_s()
-            left_s = awaited_s + FAILOVER_DELAY_S * len(ahead) - monotonic_s()
+            left_s = awaited_s + turn_s * len(ahead) - monotonic_s()
             hedging = bool(ahead) and left_s <= poll_s  # Its other cells' hedges no longer put it off.
             if left_s > 0:
                 await self._state.changed.wait(poll_s)
