@@ -9,6 +9,7 @@ from tests.replication.playing import deliver, play
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.interfaces import Intake
+from vicinal.replication.peers import Peers
 from vicinal.replication.store import Claim, StoredReport, digest_of
 
 GATEWAYS = [f"g{number}" for number in range(12)]
@@ -74,6 +75,17 @@ def test_a_replica_with_a_slow_disk_yields_and_says_why(seed):
         await asyncio.sleep(60)
         assert slow.replica.able()
 
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_replicas_that_all_propose_on_slow_disks_soon_stop_outbidding_each_other(seed, monkeypatch):
+    async def story(city, *hosts):
+        for host in hosts:
+            host.sync_s = 0.2
+        assert (await city.watch(20))[0] < 3
+
+    monkeypatch.setattr(Peers, "ahead", lambda *_, **__: {})
     after_a_calm_start(story, seed)
 
 

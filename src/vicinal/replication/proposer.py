@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 TRIES = 6
 BACKOFF_S = 0.03
 RIVAL_S = 3.0
+YIELD_TIMES, YIELD_S_MAX = 3, 5.0
 OTHER_PEER_S = 0.5
 """How long a live window waits for a second peer to say which blocks it has."""
 
@@ -183,6 +184,7 @@ class Proposer:
 
     async def propose(self, value: Value, due: int | None = None) -> None:
         """Returns once its serial is decided, for it or for a rival. It must follow the committed value."""
+        began_s = monotonic_s()
         for attempt in range(TRIES):
             nack = await self._try(value, due)
             if nack is None:
@@ -192,16 +194,27 @@ class Proposer:
             )
             self._round = max(self._round, nack.promised[0])
             await asyncio.sleep(self._random.uniform(0.2, 1) * BACKOFF_S * 2**attempt)
-            if await self._rival_wins(value):
+            if await self._rival_wins(value, nack.promised[1].rpartition(".")[0], monotonic_s() - began_s):
                 return
         raise Unavailable("rival proposers kept outbidding")
 
-    async def _rival_wins(self, value: Value) -> bool:
-        """On a narrow link a rival's block outlasts any backoff, and each new try would send it again."""
-        traffic, until_s = self._peers.traffic, monotonic_s() + RIVAL_S
-        while monotonic_s() < until_s and any(
-            traffic.is_slowed(peer) or traffic.is_arriving(peer) for peer in self._peers.heard()
-        ):
+    async def _rival_wins(self, value: Value, rival: str, spent_s: float) -> bool:
+        """On a narrow link or a busy node, a rival's vote outlasts any backoff.
+
+        So a rival that is earlier in the cell's order is left alone, for longer than our tries have taken.
+        """
+        traffic, replicas, began_s = self._peers.traffic, self._config.replicas, monotonic_s()
+        is_earlier = (
+            rival in replicas[: replicas.index(self._config.node)] if self._config.node in replicas else False
+        )
+        yield_s = min(YIELD_TIMES * spent_s, YIELD_S_MAX) if is_earlier else 0.0
+
+        def may_be_voting(waited_s: float) -> bool:
+            heard = self._peers.heard()
+            is_slowed = any(traffic.is_slowed(peer) or traffic.is_arriving(peer) for peer in heard)
+            return (waited_s < yield_s and rival in heard) or (waited_s < RIVAL_S and is_slowed)
+
+        while may_be_voting(monotonic_s() - began_s):
             await self._state.changed.wait(BACKOFF_S)
             if await self._state.serial(value.window) >= value.serial:
                 return True
