@@ -53,6 +53,9 @@ class Site:
         self.spend(PACKET_S)
         hear(data)
 
+    def send_some(self):
+        pass
+
     def secrets(self, kid):
         self.spend(CHALLENGE_S)
         return PROOFS[kid], [Secret(kid, "1")]

@@ -102,6 +102,9 @@ def test_a_long_queue_is_read_by_rank_and_each_rank_is_passed_on(monkeypatch):
         def send(self, data, _):
             answers.append(data)
 
+        def send_some(self):
+            pass
+
     def take_round(arrivals):
         for each in arrivals:
             taken.append(each.gateway)

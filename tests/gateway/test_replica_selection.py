@@ -120,3 +120,5 @@ def test_a_datagram_is_hedged_when_the_nodes_have_told_however_slow_one_receipt_
     assert router.datagram_hedge_s() == 1.0
     router.told_hedge_s = 2.2
     assert router.datagram_hedge_s() == 2.2
+    router.told_hedge_s = 60.0
+    assert router.datagram_hedge_s() == 5.0

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from vicinal.core.reports.hedging import HEDGE_S_MAX, HEDGE_S_MIN, SLACK, datagram_hedge_s
+from vicinal.core.reports.hedging import HEDGE_S_MAX, HEDGE_S_MIN, SLACK, TOLD_S_MAX, datagram_hedge_s
 from vicinal.core.timing import Timing
 
 HEDGE_S_QUICK_LINK_MAX = 0.4
@@ -104,7 +104,7 @@ class Router:
         own_s = datagram_hedge_s(
             self.patience_s, max(lately_s, self._link_s if self._link_s < math.inf else 0.0)
         )
-        return min(self.hedge_s(), max(own_s, self.told_hedge_s))
+        return min(max(self.hedge_s(), min(self.patience_s, TOLD_S_MAX)), max(own_s, self.told_hedge_s))
 
     def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
         """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).

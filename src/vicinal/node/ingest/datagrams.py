@@ -155,7 +155,7 @@ class DatagramServer:
             self._port.send(data, source)
 
     def _count_down(self, turns: int) -> None:
-        if turns and monotonic() - self._left_s < SLICE_S:
+        if turns and monotonic() - self._left_s < SLICE_S_MAX:
             self._next_round = asyncio.get_running_loop().call_soon(self._count_down, turns - 1)
         else:
             self._round()
@@ -177,6 +177,8 @@ class DatagramServer:
             arrivals = self._hear_some(now_s)
             self.counters["link_datagrams_taken"] += len(arrivals)
             self._take_round(arrivals)
+            if self._port:
+                self._port.send_some()
             if self._has_read_a_rank and now_s > self._passed_on_s + PASS_ON_S:
                 self._passed_on_s, self._has_read_a_rank = now_s, False
                 self._ranking.pass_on()

@@ -4,10 +4,10 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from vicinal.core.reports.hedging import HEDGE_S_MAX, datagram_hedge_s
+from vicinal.core.reports.hedging import TOLD_S_MAX, datagram_hedge_s
 
 STEP_S = 1 / 16
-STEPS = math.ceil(HEDGE_S_MAX / STEP_S)
+STEPS = math.ceil(TOLD_S_MAX / STEP_S)
 ANSWERED_SHARE = 0.98
 """Of the receipts. The rest may have waited for something other than the queue."""
 UNUSED_WINDOWS = 12
@@ -35,7 +35,7 @@ class Hedges:
 
     def longest_s(self, patience_s: float, now_s: float) -> float:
         """That any gateway may be going by. Each has it from the receipt for its last report."""
-        since_s = now_s - self._window_s - 2 * HEDGE_S_MAX
+        since_s = now_s - self._window_s - TOLD_S_MAX
         self._told_s = {hedge_s: at_s for hedge_s, at_s in self._told_s.items() if at_s > since_s}
         return max([self._needed_s(patience_s, now_s), *self._told_s])
 

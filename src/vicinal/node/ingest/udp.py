@@ -6,6 +6,7 @@ import socket
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from time import monotonic
 from typing import Any, cast
 
 from vicinal import native
@@ -15,6 +16,10 @@ BUFFERS_BYTES, SOCKETS_MAX = 32 << 20, 48
 """The kernel caps one socket's buffer, often at 180 reports, and spreads senders over several sockets."""
 READS_MAX = 1024
 """From one socket at a time, so that a flood cannot hold the event loop."""
+BURST, SENDS_PER_S, SEND_AGAIN_S = 256, 40_000, 0.002
+"""Answers are paced, since an interface queues only 500 or 1,000 packets, and drops the rest unseen."""
+UNSENT_MAX = 10_000
+"""More go at once, so that answers to a flood cannot hold up the rest."""
 _IP_PKTINFO = getattr(socket, "IP_PKTINFO", 8 if sys.platform == "linux" else -1)
 _ANY_ADDRESS = "0.0.0.0", "::"
 _ANCILLARY_BYTES = 64
@@ -34,6 +39,7 @@ class UdpPort:
         self._compiled = native.compiled if self.batches else None
         self._unsent: list[tuple[bytes, Source]] = []
         self._sending: asyncio.Handle | None = None
+        self._allowed, self._allowed_s = float(BURST), monotonic()
         self._closed = False
         with ExitStack() as stack:
             self._selector = stack.enter_context(selectors.DefaultSelector())
@@ -51,8 +57,8 @@ class UdpPort:
             self._stack = stack.pop_all()
 
     def close(self) -> None:
-        self._flush()
         self._closed = True
+        self._send_first(len(self._unsent))
         self._stack.close()
 
     def fileno(self) -> int:
@@ -70,17 +76,32 @@ class UdpPort:
         return read
 
     def send(self, data: bytes, source: Source) -> None:
-        """The answers of one turn of the event loop leave together. One that cannot is as good as lost."""
+        """Many answers leave together. One that cannot be sent is as good as lost."""
         if not isinstance(source, bytes):
             _send(data, source)
         elif not self._closed:  # A closed socket's number may have gone to another.
             self._unsent.append((data, source))
-            self._sending = self._sending or asyncio.get_running_loop().call_soon(self._flush)
+            self._sending = self._sending or asyncio.get_running_loop().call_soon(self._keep_sending)
+            if len(self._unsent) % (BURST // 2) == 0:
+                self.send_some()
 
-    def _flush(self) -> None:
-        unsent, self._unsent, self._sending = tuple(self._unsent), [], None
-        if self._compiled:
-            self._compiled.send_datagrams(unsent)
+    def send_some(self) -> None:
+        """Sends what the pace allows. Call it often while holding up the event loop."""
+        now_s = monotonic()
+        allowed = min(self._allowed + (now_s - self._allowed_s) * SENDS_PER_S, BURST)
+        count = min(int(allowed), len(self._unsent))
+        self._allowed, self._allowed_s = allowed - count, now_s
+        self._send_first(max(count, len(self._unsent) - UNSENT_MAX))
+
+    def _keep_sending(self) -> None:
+        self.send_some()
+        loop = asyncio.get_running_loop()
+        self._sending = loop.call_later(SEND_AGAIN_S, self._keep_sending) if self._unsent else None
+
+    def _send_first(self, count: int) -> None:
+        if count and self._compiled:
+            self._compiled.send_datagrams(tuple(self._unsent[:count]))
+            del self._unsent[:count]
 
 
 def _read(udp: socket.socket, has_many_addresses: bool) -> Iterator[tuple[bytes, _Source]]:

@@ -107,6 +107,8 @@ class Gatherer:
         """When this process last started, or went on after a pause or a leap of the clocks."""
         self._troubled_s: dict[str, float] = {}
         """When each replica of the cell, this one included, was last out of action."""
+        self._hedges_s: dict[str, float] = {}
+        """The last `Heartbeat.hedge_s` of each peer."""
         self.backlog_taken = 0
         """How many reports of older windows the cell has taken since the last close."""
         self.backlog_s = float("-inf")
@@ -161,6 +163,7 @@ class Gatherer:
         """Call it every few seconds, with whether this replica is able to publish."""
         fit = {self._config.node: able} | {name: peer.able for name, peer in self._peers.heard().items()}
         self._troubled_s |= {name: monotonic_s() for name in self._config.replicas if not fit.get(name)}
+        self._hedges_s |= {name: peer.hedge_s for name, peer in self._peers.heard().items()}
 
     def begin(self, window: int, live: Collection[int]) -> None:
         """Called at the window's close, with the earlier windows that are still being published."""
@@ -365,7 +368,8 @@ class Gatherer:
         if (
             stranded > many
         ):  # Those that are on HTTPS hedge later than the rest, and then no longer stand out.
-            due_s = max(due_s, min(self._intake.patience_s() + FAILOVER_S, RECONNECT_S))
+            told_s = max(self._hedges_s.get(name, 0.0) for name in paths.keys() - healthy)
+            due_s = max(due_s, min(self._intake.patience_s() + FAILOVER_S, RECONNECT_S), told_s + FAILOVER_S)
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()

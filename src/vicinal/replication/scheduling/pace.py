@@ -17,8 +17,8 @@ LOADED_TRIP_S = 0.5
 HICCUP_S = 0.4
 """A write in progress counts only for as long as it has lasted beyond this."""
 SLOW_RATIO, SLOW_MARGIN_S = 2.5, 0.5
-MARGIN_PATIENCES = 0.4
-"""In a large site, taking over a replica's work would cost its peers about this, and timings vary as much."""
+MARGIN_PATIENCES, LAST_PEER_PATIENCES = 0.6, 1.5
+"""In a large site, its peers would need about so long for its work. The second is if one would have all."""
 MEMORY_S = 15.0
 """A replica still counts as slow for as long again as it has been so, up to this."""
 LASTING_S = 5.0
@@ -51,9 +51,9 @@ class Pace:
         """How long each part of this replica would take over a window. It also updates `slow`."""
         ours_s = self._parts_s()
         now_s = monotonic_s()
-        if sum((excess_s := self._excess_s(ours_s)).values()) > max(
-            SLOW_MARGIN_S, MARGIN_PATIENCES * patience_s
-        ):
+        helpers = sum(not heartbeat.slow for heartbeat in self._peers.heard().values())
+        margin_s = max(SLOW_MARGIN_S, patience_s * (MARGIN_PATIENCES if helpers > 1 else LAST_PEER_PATIENCES))
+        if sum((excess_s := self._excess_s(ours_s)).values()) > margin_s:
             if not self.slow:
                 log.debug("slow, at %s", ours_s)
             self._slow_part = max(excess_s, key=excess_s.__getitem__)
