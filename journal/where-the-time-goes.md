@@ -109,3 +109,4 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 `many` itself needs 32 cores, which this machine could not spare. So one borrowed machine ran it with each window's phases logged, to show what its wait consists of.
 
 **The next question** needs the full size again: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?
+That run failed, for reasons that only showed with five groups on uneven machines. So the same cluster must say whether their cures work.

@@ -136,7 +136,7 @@ def test_the_hedge_follows_the_last_receipts_and_a_node_waits_for_what_it_has_to
         for wait_s in *(last_s * at / 999 for at in range(1000)), 9.0:
             hedges.note_receipt(wait_s, 10.0 * window)
         seen_s.append((hedges.longest_s(5.0, 10.0 * window), hedges.tell_s(5.0, 10.0 * window)))
-    assert seen_s == [(2.5, 2.5), (2.5, 2.5), (2.5, 1.0), (1.0, 1.0), (1.0, 1.0)]
+    assert seen_s == [(3.5, 3.5), (3.5, 3.5), (3.5, 1.0), (1.0, 1.0), (1.0, 1.0)]
     assert hedges.longest_s(5.0, 500.0) == 0
 
 

@@ -122,3 +122,12 @@ def test_a_datagram_is_hedged_when_the_nodes_have_told_however_slow_one_receipt_
     assert router.datagram_hedge_s() == 2.2
     router.told_hedge_s = 60.0
     assert router.datagram_hedge_s() == 5.0
+
+
+def test_no_copy_and_no_background_call_goes_while_a_large_node_has_said_that_it_is_busy():
+    router = Router(3, patience_s=5.0)
+    for _ in range(20):
+        router.answered(0, 0.0, 0.1, stored=True)
+    router.told_hedge_s = 3.5
+    assert next(router.resend_gaps_s(0.0)) == 2.0
+    assert until_quiet_s(1000.0, Timing(), 0.0, router.patience_s, router.busy_s()) == 4.5

@@ -5,7 +5,8 @@ TOLD_S_MAX = 5.0
 """In a large site, as hedges would double the load of a node that is already behind."""
 PATIENCE_SHARE = 0.2
 """Of `Receipt.patience_s`, which allows for HTTPS."""
-SLACK = 1.25
+SLACK = 1.75
+"""A node does not see how long datagrams and receipts queue in the network."""
 
 
 def datagram_hedge_s(patience_s: float, slowest_s: float = 0.0) -> float:

@@ -17,6 +17,7 @@ CROWDED_S_MAX = 7.0
 HEARTBEAT_S = 25.0
 STANDBY_S = 240.0
 QUIET_BEFORE_S, QUIET_AFTER_S, QUIET_AFTER_S_MAX = 1.0, 1.5, 3.0
+BUILDING_S = 1.0
 
 
 @dataclass
@@ -106,6 +107,10 @@ class Router:
         )
         return min(max(self.hedge_s(), min(self.patience_s, TOLD_S_MAX)), max(own_s, self.told_hedge_s))
 
+    def busy_s(self) -> float:
+        """For how long after a close a large site's node should be left to its live reports, or else zero."""
+        return min(self.told_hedge_s, TOLD_S_MAX) if self.patience_s > HEDGE_S_MIN else 0.0
+
     def resend_gaps_s(self, chance: float, known: bool = True) -> Iterator[float]:
         """The pauses between a datagram's sendings. `chance` is uniform in [0, 1).
 
@@ -115,7 +120,7 @@ class Router:
         first_s = gap_s = ACK_TIMEOUT_S * (1 + (ACK_RANDOM_FACTOR - 1) * chance)
         if known and self._link_s < math.inf:
             link_s = min(RESEND_S_MIN + 1.5 * self._link_s, first_s)
-            emptied_s = min(2 * self._usual_s(self.patience_s / 4), self.datagram_hedge_s() / SLACK)
+            emptied_s = max(2 * self._usual_s(self.patience_s / 4), self.busy_s() / SLACK)
             first_s = max(link_s, self.patience_s / 10, emptied_s) * (1 + chance / 8)
             gap_s = max(first_s / 2, link_s) / 2
         yield first_s
@@ -171,12 +176,15 @@ def retry_s(failures: int, chance: float) -> float:
     return float(min(RETRY_S_MIN * 2 ** min(failures, 10), RETRY_S_MAX) * (0.5 + chance / 2))
 
 
-def until_quiet_s(now_s: float, timing: Timing, chance: float, patience_s: float = 0.0) -> float:
+def until_quiet_s(
+    now_s: float, timing: Timing, chance: float, patience_s: float = 0.0, told_s: float = 0.0
+) -> float:
     """How long background traffic must wait to stay clear of a window's close.
 
-    Nodes that ask for more `patience_s` need longer to publish.
+    Nodes that ask for more `patience_s` need longer to publish. So do those whose `Router.busy_s` is long.
     """
     scale = min(1.0, timing.window_s / 10)
     phase_s = (now_s + QUIET_BEFORE_S * scale) % timing.window_s
-    busy_s = (QUIET_BEFORE_S + min(max(QUIET_AFTER_S, patience_s), QUIET_AFTER_S_MAX)) * scale
+    after_s = max(min(max(QUIET_AFTER_S, patience_s), QUIET_AFTER_S_MAX), told_s + BUILDING_S)
+    busy_s = (QUIET_BEFORE_S + after_s) * scale
     return busy_s - phase_s + chance * scale if phase_s < busy_s else 0.0

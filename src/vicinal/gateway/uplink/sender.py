@@ -165,7 +165,8 @@ class Uplink:
                     await self._recovered.wait(retry_s(tries, self._random.random()))
 
     def until_quiet_s(self) -> float:
-        return until_quiet_s(time.time(), self._core.timing, self._random.random(), self.router.patience_s)
+        router, timing = self.router, self._core.timing
+        return until_quiet_s(time.time(), timing, self._random.random(), router.patience_s, router.busy_s())
 
     def _budget_pause_s(self) -> float:
         """Until a request other than a new report may go."""

@@ -40,7 +40,7 @@ POLL_S = 0.05
 RETRY_S = 0.2
 RUSH_BEFORE_S = 0.2
 RUSH_AFTER_S = 3.0
-RUSH_AFTER_S_MAX, RUSH_PATIENCES = 7.0, 1.4
+RUSH_AFTER_S_MAX, RUSH_PATIENCES = 6.0, 1.2
 """A large site's windows take longer, and other work waits as long. It has the rest of a 10 s window."""
 
 
@@ -82,7 +82,7 @@ class LiveScheduler:
         into_s = now_s - timing.start_s(current)
         if into_s > timing.window_s - min(RUSH_BEFORE_S, timing.window_s / 10):
             return True
-        large_s = min(RUSH_PATIENCES * self._intake.patience_s(), RUSH_AFTER_S_MAX, 0.7 * timing.window_s)
+        large_s = min(RUSH_PATIENCES * self._intake.patience_s(), RUSH_AFTER_S_MAX, 0.6 * timing.window_s)
         return current - 1 in self.live and into_s < max(min(RUSH_AFTER_S, timing.window_s / 2), large_s)
 
     def begun(self) -> bool:
