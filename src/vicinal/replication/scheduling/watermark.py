@@ -30,8 +30,8 @@ RETURNING_SHARE = 0.02
 """After a silence of all, all are expected for as long as each window brings back more than this share."""
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
-LULL_WINDOWS = 3
-"""A draft goes by the quickest of so many, since a start or a fault makes several slow."""
+LULL_WINDOWS = 2
+"""After so many quick windows in a row, a draft no longer goes by the slow ones of a start or a fault."""
 MEMORY_WINDOWS = 30
 STRAGGLER_SHARE = 0.0015
 """The grace allows for all but about this share of recent reports, and then adds a margin."""
@@ -175,7 +175,8 @@ class Arrivals:
 
     def lull_s(self, window: int) -> float:
         """When, after the close, the window's reports have lately all been in, and have stopped coming."""
-        usual_s = min([each[-1] for each in self._slowest_s][-LULL_WINDOWS:] or [self.grace_s])
+        slowest_s = [each[-1] for each in self._slowest_s] or [self.grace_s]
+        usual_s = min(median_low(slowest_s), max(slowest_s[-LULL_WINDOWS:]))
         return min(max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2, self._limit_s)
 
     def all_back_s(self, window: int, resumed_s: float) -> float:
