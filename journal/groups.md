@@ -64,7 +64,10 @@ So that test and the accuracy campaign keep their gateways, and `Network.hubs` c
 An outage is of groups or of gateways, never both, since the crews differ. Groups that fall silent in one window join wherever they are, so that the loss of all hubs is one outage even across the sea.
 Joining by `link` was rejected: that changes as hubs return, and an outage that had been told would have split.
 
-An outage counts only whole groups. In a demo that cut 180 adjacent devices with no regard to districts, it named 39, as the others' groups each kept a live device. A count by device needs each one's last reading in the record.
+At first an outage counted only whole groups. In a demo that cut 180 adjacent devices with no regard to districts, it named 39, as the others' groups each kept a live device.
+`lost_devices.py` now reads each device's last window from the screen's memory, so the record needs only a count. Counting every overdue device was rejected: networks always have some dead ones, and
+one would hold an outage open for ever. So a quarter of a group must have gone together, and fewer count only beside such a group, while it lasts. Adjacency alone was not enough for that, as it took an island 200 km off for a neighbour.
+A part-silent group's spell begins when its devices are found overdue, at least 40 s after their last readings. A few beyond a cell's border are missed.
 
 ## The share heard
 
@@ -93,8 +96,8 @@ a refusal after the last window, and a part-filled window of a fast device that 
 
 ## What is left
 
-- Outages count only whole groups, and `whatif` takes only gateways.
-- Hubs have not met `chaos --grey`, spares, zones, an archive or a wrong clock. Their chaos does not check bounds, versions or alerts.
+- `whatif` takes only gateways.
+- Hubs have not met spares, zones or an archive, and their grey faults do not check what `status` names. Their chaos does not check bounds, versions or alerts.
 - The chart's hubs have been rendered, but have never run on a cluster.
 
 ## Formats

@@ -99,13 +99,85 @@ The rest is mostly sorting, packing and syncing each reading twice, since the tw
 With real nodes, 50,000 devices sent 657,168 messages through a kill, a recut, a wipe, a pause, a cut and a node's death. Each counted once.
 No run has had real nodes behind 250,000 devices.
 
+## Keys while twins are apart
+
+A hub cannot tell a dead twin from one that is cut off and taking the same post, and the nodes cannot take a reading back.
+
+| Option | Verdict |
+|---|---|
+| Hold keyed posts until the twin is back | Every such device would be late while a hub is dead |
+| Only the senior takes them alone | Its death would refuse them all |
+| A lease from the nodes | One hub refuses during a cut, and the lease must outlast its holder by a key's memory |
+| **Each node keeps the first proposal for a key** | Both hubs go on, for one more round trip. With neither twins nor most nodes, the post gets 503 |
+
+A hub takes the nodes' time only if it knows of no earlier proposal, since twins that are in touch decide on the earliest. With three hubs *all* twins must have a proposal,
+or two in touch and a third with the nodes would share no witness. The first version kept keys in the nodes' memory. A tester (a model) restarted two nodes in turn during a cut, and a post counted twice, so they are now in a file.
+It is not synced: a cut together with a power cut of most nodes is two faults.
+
+## When a post came
+
+Posts were refused for 0.5 s after a pause. A starved hub takes longer than that over its backlog: of 700 posts that had waited 3 s, it answered all with 202. Now `TCP_INFO` gives each post's
+arrival, which also dates those that waited through a pause too short to notice. It times only a connection's last bytes, so pipelined posts that are first read after a pause are refused.
+The 0.5 s stays, for a paused machine, whose kernel times nothing. A TLS connection that waited to be accepted sends its request afterwards, and is dated then.
+
+## Clocks
+
+Ticks take the highest clock, and a proof allows 2 s. Naming a smaller error would have left the messages misdated, so a hub moves its own time just as far as the nodes' receipts prove it wrong,
+by the median over nodes. Its batches still carry the machine's time, so it stays a witness.
+
+## Uncounted readings that had counted
+
+An old disk, or a broker's old save, brings undated messages again with no sound ticks around them. A twin's spans could not vouch for them once it had restarted too. So the log is asked:
+a reading is not named if its sensor has the same value, dated by arrival, within two ticks of its place. Searching the whole doubtful stretch was rejected, as a steady sensor would hide a real loss.
+
+## A full queue with no ticks in it
+
+While all hubs are away nobody ticks, so no serial goes missing, and resuming the session makes room before the first tick. A hub now sends a mark as another client first. A full queue drops it.
+A broker that drops its oldest keeps it, and is still not noticed.
+
+## Fast devices
+
+A listed `reading_period_s` says how many readings a window must have. A rhythm is now also judged by its count, which finds a loss at either end. Remembering rhythms across windows, as a gateway does,
+would make a report depend on the order of arrival. Without a listed period the rest is a limit, with a twin in `test_summary.py`.
+
+## The simulation's eased checks
+
+Three were eased before the simulation's first commit, and nothing records which. These are the ones that a later reader (a model) found loose:
+
+| Check | Now |
+|---|---|
+| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is an expected failure |
+| A window could have received more readings than it counted | Restored: they are equal |
+| A first report within 3.5 s of the close | 1.5 s. The worst of 75 seeds was 1.2 s |
+
+## A new site
+
+A hub named a schedule as soon as it had the list. Nodes on bundles took that for a hub that had reported before, and so waited for `apply`. `vicinal up` hid it. A tester (a model) found it.
+
+## The conditions of done
+
+Runs had four cores of a busy machine for everything.
+
+| Condition | Shown by |
+|---|---|
+| One command, and one page | The blocks of `docs/hubs.md`, run as written: an exact district, an open alert 10 s after the first readings, and a healthy status. `demo --devices` was not run again |
+| 50,000 devices under faults | `chaos --devices 50000 --minutes 7 --seed 1` at ffae1e4b: 14 faults, and each of 950,000 messages counted once, but it **failed** with one window at 19.9 s. A node was catching up through an edit, and two test processes had the same cores. At 65592de6, beside live tests, eight windows were late. At 2608e8ac, with another chaos run on its cores, the nodes never became safe to stop after the fifth fault, and it was ended with no verdict |
+| RabbitMQ | 3,000 devices, `--window 5 --minutes 3.5 --seed 3`, with `mqtt.prefetch = 5000`: passed 18 faults, worst wait 4.6 s |
+| Grey faults and a roll | 10,000 devices, `--window 5 --minutes 4.5 --seed 2`, with the six kinds of `--grey` and `roll`, at bf640a41: passed 34 faults, worst wait 2.9 s |
+| The simulation | `test_twins.py`, but for a copy across a close |
+| Speed | The figures above. With TLS and real nodes, `hubs.py --by http --tls --nodes --devices 10000 --rate 10000 --period 1 --windows 5`, once: 9,999 a second, 107 µs, 386 MiB, every reading reported, windows readable after 0.8 to 2.9 s. 250,000 devices have had no real nodes |
+| Bounds and smoke | [groups.md](groups.md#bounds) |
+| What gateways have | `test_nodes.py`, `test_live.py` and the roll. The chart has never run on a cluster |
+
 ## What is left
 
-- A post with a key that reaches both hubs while they are cut apart counts twice. The nodes could be the witness.
 - A close holds its whole window in memory: 1.9 GB and 4.2 s for 12 million readings. Blocks are sorted by key, so it could go by ranges.
 - Each round costs about a millisecond, which is most of HTTP's cost at 10,000 a second. A connection for each post adds about 50 µs without TLS.
 - LoRaWAN, batches of several devices or times, and messages with a changing text take the parser.
 - Undated messages that no hub could date cannot be released, as a gateway's can.
 - `replay` makes groups' reports with `Aggregator`.
-- `vicinal chaos --devices 50000 --minutes 7 --seed 1` failed once in 952,000 messages: an undated post whose retry got 422 counted in the next window.
-  Its first attempt probably waited at a paused hub, and was read after `WAKING_S`. That is not verified. A hub should refuse such posts until its sockets are drained.
+- Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
+- Four expected failures in `test_twins.py`. A copy across a close and a cluster's first reordered message need the nodes to take a reading back. A queue that drops its oldest needs a will, as gateways leave.
+  Nodes that lose their disks in turn during a cut forget keys: one whose disk is younger than the cut could abstain.
+- A hub that restarts with no node in reach answers 422 for a device that only its twin's list has, where 503 would keep the reading.
+- No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

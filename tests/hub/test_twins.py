@@ -1,12 +1,13 @@
 """Twins give the results of one hub that heard everything, whatever befalls one of them at a time."""
 
 import random
-from collections import Counter
+from collections import Counter, deque
 from itertools import combinations
 
 import pytest
 
 from tests.hub.world import MQTT, START_S, STEP_S, World, lists_of, message, roster
+from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.hub.streams import Delivery
@@ -200,7 +201,7 @@ def test_every_confirmed_reading_counts_once_and_on_time_while_hubs_fail_in_turn
     windows = range(world.timing.window_at(START_S), world.window)
     senders.check()
     waits_s = [world.nodes.first_s[window] - world.timing.close_s(window) for window in windows]
-    assert max(waits_s) < 3.5
+    assert max(waits_s) < 1.5
 
 
 def test_twins_send_the_same_bytes_within_half_a_second_of_a_close():
@@ -264,6 +265,17 @@ def test_a_key_that_neither_a_twin_nor_the_nodes_confirm_is_refused_and_counts_o
             world.run(4)
         world.nodes.is_up = True
     assert [each[0] for each in answers] == [503, 503, 202, 202] and world.means() == {("d0", 1): 5}
+
+
+@pytest.mark.xfail(strict=True, reason="a node does not catch up on the keys that its peers have witnessed")
+def test_a_key_counts_once_though_the_nodes_disks_are_replaced_in_turn_while_hubs_are_cut_apart():
+    world = world_of()
+    world.is_cut = True
+    for hub in world.hubs.values():
+        hub.post(message("d0", pm25=5), [], key=b"1")
+        world.run(4)
+        world.nodes.keys = PostKeys()
+    assert len(world.means()) == 1
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -423,6 +435,33 @@ def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_
     fail(world, senders, first, "wipe", 12)
     senders.check()
     assert "different orders" in second.notices.current()["order"]
+
+
+@pytest.mark.xfail(strict=True, reason="hubs learn that orders differ only from what both have filed")
+def test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_once():
+    world = world_of()
+    world.run(1.5)
+    for hub in reversed(world.hubs.values()):
+        hub.session.add("air/x", message("d0", pm25=5))
+        world.run(1)
+    world.run(6)
+    assert len(world.means()) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="hubs leave no will at the head of their queues")
+def test_a_short_queue_that_drops_its_oldest_while_all_hubs_are_away_is_named():
+    world = world_of()
+    world.run(2)
+    for hub in world.hubs.values():
+        hub.kill()
+        hub.session.queue = deque(hub.session.queue, maxlen=50)
+    for turn in range(80):
+        world.publish("d0", pm25=turn, time=world.now_s)
+        world.run(0.2)
+    for hub in world.hubs.values():
+        hub.start()
+    world.run(8)
+    assert world.losses()
 
 
 def test_a_hub_is_not_safe_to_stop_while_its_twin_hears_nothing_from_the_broker():
