@@ -169,3 +169,18 @@ def test_a_node_that_a_peer_hears_is_not_down_and_only_then_is_its_link_cut(tmp_
         assert (
             ("down:" not in said) == ("running, but" in said) == ("n1: n3 has not answered" in said) == heard
         )
+
+
+@pytest.mark.parametrize(("heard", "lag_s"), [(True, 0.4), (True, 0.001), (False, 0.4)])
+def test_a_node_that_is_too_starved_to_give_its_status_is_named_by_its_peers(
+    tmp_path, monkeypatch, heard, lag_s
+):
+    async def measured(self, sound=Protocol.status):
+        return replace(await sound(self), vitals=Vitals(links=[LinkVitals("n3", heard, peer_lag_s=lag_s)]))
+
+    monkeypatch.setattr(Protocol, "status", measured)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(now_window() + 60)
+        rig.stop("n3")
+        said = " ".join(vicinal("status", rig.site.path, code=1).split())
+        assert ("n3: its peers say that it is overloaded" in said) == (heard and lag_s > 0.1)

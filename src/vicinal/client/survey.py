@@ -12,12 +12,12 @@ from vicinal.schema.errors import Overloaded, RateLimited
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.outages import Outage, Outages
 from vicinal.schema.upstream import CellStatus, GatewayStatus, HubStatus
-from vicinal.schema.vitals import Cause, Diagnosis
+from vicinal.schema.vitals import LAG_S, Cause, Diagnosis
 from vicinal.site.membership import under_replicated
 
 PATIENCE_S = 2.0
 OUTAGES_S = 5.0
-"""The order of repair of thousands of gateways can take minutes, and the rest is wanted sooner."""
+"""The order of repair of thousands of gateways can take seconds, and the rest is wanted sooner."""
 NODES_AT_ONCE = 64
 
 
@@ -119,6 +119,7 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
     for node in (node for node in nodes if not node.status):
         node.heard_by = [each.node for each in statuses if _hears(each, node.name)]
     diagnoses = _diagnoses(statuses, {node.name for node in nodes if not node.is_down()})
+    diagnoses |= _starved(statuses, {node.name for node in nodes if node.heard_by})
     silent = {
         each.gateway: each
         for name, (status, _) in best.items()
@@ -180,9 +181,25 @@ def _diagnoses(statuses: list[Status], running: set[str]) -> dict[str, list[Diag
     return {node: each for node, each in found.items() if each}
 
 
+def _starved(statuses: list[Status], mute: set[str]) -> dict[str, list[Diagnosis]]:
+    """The nodes that gave no status, but have told a peer why."""
+    links = (
+        link for status in statuses for link in status.vitals.links if link.is_heard and link.peer in mute
+    )
+    text = "its peers say that it is overloaded; give it more cores, or stop whatever else takes them"
+    return {
+        each.peer: [Diagnosis(Cause.CPU_SHORT, text, False)] for each in links if each.peer_lag_s >= LAG_S
+    }
+
+
 def _outages(transport: Transport, nodes: list[NodeView]) -> list[Outage] | None:
-    """From the node that hears the most peers."""
-    best = max(nodes, key=lambda node: sum(node.status.peers.values()) if node.status else -1)
+    """From the node that hears the most peers. A starved one is the last of those."""
+
+    def rank(node: NodeView) -> tuple[int, bool]:
+        status = node.status
+        return (sum(status.peers.values()), status.vitals.lag_s < LAG_S) if status else (-1, False)
+
+    best = max(nodes, key=rank)
     try:
         body = transport.get_from(best.url, "/v1/outages?state=open", PATIENCE_S, OUTAGES_S).body
     except VicinalError:

@@ -117,6 +117,7 @@ class Node:
             on_credentials=lambda: self._reads.credentials_changed.fire(),
             until_credentials_obeyed=lambda: self._reads.until_credentials_obeyed(),
             on_answer=self._monitor.note_answer,
+            lag_s=self._monitor.own_lag_s,
             disk=self._monitor.disk.vitals,
         )
         self._member = member = Member(self._context, access, self._cells, listeners)

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+LAG_S = 0.03
 SLOW_SYNC_S = 0.25
 
 
@@ -57,6 +58,8 @@ class LinkVitals(msgspec.Struct, frozen=True):
     """In how many its packets took far longer than they have lately."""
     bytes_per_s: float | None = None
     """What it carried when it was full, or else when bulk traffic last filled it."""
+    peer_lag_s: float = 0.0
+    """The peer's `Vitals.lag_s`, as it last said. A starved node may give no status of its own."""
 
 
 class Vitals(msgspec.Struct, frozen=True):

@@ -52,8 +52,9 @@ class Listeners(NamedTuple):
     awaits_change: Callable[[], bool | None] = lambda: False
     """For `News.awaits_change`."""
     awaits_store: Callable[[], bool] = lambda: False
-    on_answer: Callable[[str, float], None] = lambda *_: None
-    """Called with a peer that has given its news, and when it was asked."""
+    on_answer: Callable[[str, float, float], None] = lambda *_: None
+    """Called with a peer that has given its news, when it was asked, and its `News.lag_s`."""
+    lag_s: Callable[[], float] = float
     disk: Callable[[], DiskVitals] = DiskVitals
 
 
@@ -207,6 +208,7 @@ class Member:
             awaits_change=for_operator and self._listeners.awaits_change(),
             awaits_store=for_operator and self._listeners.awaits_store(),
             running_s=self.node.running_s(),
+            lag_s=self._listeners.lag_s(),
             outdated=self._start_read.is_outdated(),
             doubted=self._start_read.doubts(),
             may_vote=not self.chain.protocol.unheard(),
@@ -238,7 +240,7 @@ class Member:
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)
         self.detector.hear(peer, asked_s, news)
-        self._listeners.on_answer(peer, asked_s)
+        self._listeners.on_answer(peer, asked_s, news.lag_s)
         shared = any({peer, self.node.name} <= set(cell.replicas) for cell in self.node.site.newest.cells)
         self.resends.hear(peer, news.outages, shared)
         self._founding.hear(peer, news.founding, news.disk)

@@ -8,10 +8,9 @@ from collections.abc import Callable
 from typing import Generic, NamedTuple, TypeVar
 
 from vicinal.core.timing import DEADLINE_S
-from vicinal.schema.vitals import SLOW_SYNC_S, Cause, Diagnosis, DiskVitals, LinkVitals, Vitals
+from vicinal.schema.vitals import LAG_S, SLOW_SYNC_S, Cause, Diagnosis, DiskVitals, LinkVitals, Vitals
 
 T = TypeVar("T")
-LAG_S = 0.03
 CUT_S = 10.0
 SLOW_LINK_S = 0.5
 LOSS, LOSSY_S, HEAVY_LOSS = 0.04, 5, 0.2

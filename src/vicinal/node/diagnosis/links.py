@@ -33,11 +33,11 @@ class LinkMeter:
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._kernel_trips_us: deque[int] = deque(maxlen=BEST_S)
         self._connection: RpcConnection | None = None
-        self._counts = TcpCounts()
+        self._counts, self._lag_s = TcpCounts(), 0.0
         self._heard_s = monotonic_s()
 
-    def note_answer(self, asked_s: float) -> None:
-        self._heard_s = monotonic_s()
+    def note_answer(self, asked_s: float, lag_s: float) -> None:
+        self._heard_s, self._lag_s = monotonic_s(), lag_s
         self._round_trips_s.append(self._heard_s - asked_s)
 
     def look(self, connection: RpcConnection | None, bulk: Pacer | None) -> None:
@@ -78,4 +78,5 @@ class LinkMeter:
             full_s=len(full),
             queued_s=sum(each.queue_s > LONG_QUEUE_S for each in seconds),
             bytes_per_s=sum(full) / len(full) if len(full) > 2 else bulk.bytes_per_s if bulk else None,
+            peer_lag_s=self._lag_s,
         )

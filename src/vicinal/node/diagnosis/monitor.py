@@ -11,7 +11,7 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.diagnosis.disk import DiskProbe
 from vicinal.node.diagnosis.links import LinkMeter
-from vicinal.schema.vitals import Vitals
+from vicinal.schema.vitals import SLOW_SYNC_S, Vitals
 
 LOOK_S = 1.0
 GOLDEN = 0.618034
@@ -26,9 +26,14 @@ class Monitor:
         self._links: dict[str, LinkMeter] = {}
         self._lags_s: deque[float] = deque([0.0] * LAGS, maxlen=LAGS)
 
-    def note_answer(self, peer: str, asked_s: float) -> None:
+    def note_answer(self, peer: str, asked_s: float, lag_s: float) -> None:
         if peer in self._links:
-            self._links[peer].note_answer(asked_s)
+            self._links[peer].note_answer(asked_s, lag_s)
+
+    def own_lag_s(self) -> float:
+        """For `News.lag_s`."""
+        lag_s = median_low(self._lags_s)
+        return lag_s if self.disk.vitals().sync_s < max(SLOW_SYNC_S, 2 * lag_s) else 0.0
 
     def vitals(self, cells: Collection[HeldCell]) -> Vitals:
         mesh = self._node.mesh

@@ -72,6 +72,8 @@ class News(Message, frozen=True, tag="News"):
     """False if its data folder is full, fails or hangs."""
     is_strained: bool = False
     """Whether that is nearly full or slow, which makes it a poor heir."""
+    lag_s: float = 0.0
+    """`Vitals.lag_s`, unless its disk may be the cause."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
