@@ -45,6 +45,8 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Rebuilding a cell from one survivor](rebuilding.md)
 - [Versions after the loss of a whole site](site-loss.md)
 - [Grey failures](grey-failures.md)
+- [Narrow links](narrow-links.md)
+- [A correction before the next close](early-corrections.md)
 - [One cell's loss stays its own](lost-cells.md)
 - [Levels, and rolling restarts](levels.md)
 - [The formats after 0.1.0](formats.md)

@@ -46,7 +46,7 @@ when a whole window arrives at once. That also keeps a busy process from being t
 A restart beside a dead node, on the same links, had its first window after 1.3 s. It had taken 28 s at 3 Mbit/s.
 
 The manual's floor was first to be 256 kbit/s. `backlog-on-narrow-links` refuted that on 2,000 sensors: windows took 30 s, and 18% of reads failed.
-Revisions, relayed reads and a fit of 128 KB do not shrink with the city. It is now 1 Mbit/s.
+Revisions, relayed reads and a fit of 128 KB do not shrink with the city. It was raised to 1 Mbit/s, which was wrong: [the pacer had a bug](narrow-links.md), and the floor is 256 kbit/s again.
 
 ## One diagnosis
 
@@ -83,13 +83,12 @@ about when the story did, which may explain both, but that was not traced. The l
 | 1, before the changes above | 9 of 12 | None | **Failed,** also on links of 256 kbit/s |
 | 2 | 13 of 13, after 2 to 12 s | None | **Failed:** 18 of 449 newest reads in one of two backlogs on 1 Mbit/s. The machine stalled for 4.7 s in that run, and it lacked the wait for a rival |
 
-`backlog-on-narrow-links` with 800 gateways on 2 Mbit/s (seed 4) had a worst wait of 7.7 s, but **failed:** 13 of 497 newest reads were refused. That is not traced.
+`backlog-on-narrow-links` with 800 gateways on 2 Mbit/s (seed 4) had a worst wait of 7.7 s, but **failed:** 13 of 497 newest reads were refused. [That is now traced](narrow-links.md).
 
 ## Left to do
 
 - Gateways whose reports are withheld, or stuck behind a path that drops large packets, are still called "connected but hearing no sensor".
 - A store's own warning of little room repeats `disk_low`.
 - The probe tests the data folder, and not each cell's files.
-- A replica still fetches some old blocks whose `Accept` is on its way, and from both peers.
 - `vicinal chaos` has no loss of a site that loses data. `tests/node/test_site_loss.py` has that, on a small city.
 - CUBIC, many cells on a node, and the pacer's cost for a catch-up on a fast link were not measured.

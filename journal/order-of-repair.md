@@ -57,3 +57,9 @@ A second set (12000 to 12011) gave 1.00 at the median, and 0.28 and 1.65 at the 
 sevenfold in its last two windows, nearly all by its room. The what-if's was twice the earlier width. The cause of that leap was not traced.
 
 A small network's Kalman filter cannot forget a few windows, so its what-if goes by the kernel. How that differs from the filter was not measured.
+
+## Thousands of gateways
+
+With 12,000 silent, `/v1/outages` gave no answer for over 90 s. The order cost 3.2 ms a gateway, and two thirds of that was one table that each repair worked out three times. Once is enough, which leaves 1.5 ms.
+A fifth was the setting up of each row, so no early stop would have been enough. Over 1,000 gateways are now ranked only by their shares of the present widths, which takes 0.1 s for 12,000.
+How good that order is was not measured, nor was the route timed at that size. Over 20,000 get none, as their cells' blocks would take too long to read.

@@ -41,6 +41,19 @@ Receivers were also told twice after a restore of all nodes, once for the restor
 Seed 9104 with `--fault restore-all` then told nothing twice, but **failed** on 21 refused reads of history. Under a floor, missed windows are refused until they are
 filled in, and the nodes had already called themselves caught up. They no longer do.
 
+## A false "data may be lost"
+
+That late mark also raised a false note: a node that was killed within 2 s of its catch-up came back as blank, and made a majority with the next lost disk. The mark now goes, and its folder is synced,
+before the replica counts as caught up. A test of that story fails without the change. A restored disk was also blank until it had a window from after its restore, which can take as long as a window. A second mark now ends that.
+
+One case remains, by reading. A survivor that saw a plain old copy start, and never heard that it had caught up, counts it with the next lost disk.
+
+## Slow windows after `restore-all`
+
+A tester once saw windows take 17 to 22 s there, with `--gateways 12 --window 4 --cells 2 --seed 9104`. In the whole simulation, where cores are free, the same site and faults resume in 7 s.
+In a live run on saturated cores, the nodes had their floor and had caught up 10 s after the restore. Their read processes, which have a lower priority, first answered after 12 to 14 s, so windows that closed in the outage were read up to 22 s late.
+Live ones took up to 7 s. That fits the report, but its record was not kept. The run **failed** otherwise, on one read of 15.6 s beside an emptied disk.
+
 ## Cost
 
 Missed windows are filled in about 5 s later. A planned move of all nodes through backups

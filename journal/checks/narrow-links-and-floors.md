@@ -1,0 +1,17 @@
+# The narrow links' fault, floors, and a derived version
+
+A model tester who wrote none of these read the fault checks against ec1130d2. The changes in answer are by another model, and await a second reader.
+
+| The tester's verdict | What was done |
+|---|---|
+| `backlog-on-narrow-links` was eased after it failed, without justification: from 256 kbit/s to 1 Mbit/s, and from no refused read to 1% of the newest. It still failed, and would pass with no reads | It has 256 kbit/s again. No read of any kind may fail, now also in the first 5 s. With under one read of the newest a second, the run is inconclusive. [The system was fixed](../narrow-links.md), and passes with 2,000 sensors, but not with 40,000 |
+| The checker passed any repeated raise of a version after `restore-all` | `checkers/floors.py` allows a window only a sum of different floors that restores have earned, and a period that much for each window. Each raise with no revision needs a restore of its own between the two reads. Ten of its 18 cases fail without it, and a run with seven restores passed it |
+| `_follows_a_source` excuses a revision, and has no test | It had one, `tests/chaos/test_derived_versions.py`, which calls it only through `among_themselves`. One case fails if it excuses nothing, and seven if it excuses all. Three of those are new: another window, a kind that is not derived, and a result that is known |
+
+`narrow-link` goes by the same least bandwidth. Its first divisors were not kept, so 4 and 8 are inferred from the logs of its first runs, which all show 4,000 bytes a second.
+
+Chaos now also reads points, one for every 20 other reads. They must be well formed, never early and never go back, and a window's first view must be the same on all nodes.
+Their bounds are not held to the truth. They draw on a random stream of their own, but they shift the timing of old seeds in the whole simulation.
+
+`test_a_hazard_in_a_missed_minute_is_told_within_30_s` was an expected failure that looked for the correction among the listed ones. `tests/alerts/test_early.py` and
+two tests in `test_delivery.py` replace it, and ask that it be sent.
