@@ -26,16 +26,16 @@ close view is over would be plainer, but would change the alerts and the blocks.
 
 **Fresh seeds,** by `benchmarks/quality/spots.py`. Smoke adds 150 µg/m³, and a fault 70 to 900. The weather has smoke of its own, so not every warning elsewhere is false.
 
-| Network | Smoke: alert, warning, none | Broken: alert, warning, none | Elsewhere: alert, warning, none |
-|---|---|---|---|
-| 3,000 devices, 300 s | 5, 75, 0 | 0, 24, 56 | 4, 224, 68,499 |
-| 3,000 devices, 60 s | 1, 15, 0 | 0, 9, 7 | 0, 38, 13,622 |
-| 300 devices, 60 s | 3, 29, 0 | 0, 7, 25 | 0, 13, 1,304 |
-| 12,000 devices, 300 s, two of each | 0, 32, 0 | 0, 5, 27 | 28, 576, 59,637 |
-| 30 gateways, 10 s | 0, 8, 0 | 0, 2, 6 | 0, 4, 1,155 |
-| 3,000 devices in 25 µg/m³ more haze, eight of each | 49, 15, 0 | 0, 47, 17 | 73, 518, 5,884 |
+| Network | Smoke: alert, warning, none | Broken: alert, warning, none | Elsewhere: alert, warning, none | `undecided` before |
+|---|---|---|---|---|
+| 3,000 devices, 300 s | 4, 76, 0 | 0, 24, 56 | 4, 234, 68,489 | 3% |
+| 3,000 devices, 60 s | 1, 15, 0 | 0, 9, 7 | 0, 38, 13,622 | 3% |
+| 300 devices, 60 s | 1, 31, 0 | 0, 8, 24 | 0, 16, 1,301 | 5% |
+| 12,000 devices, 300 s, two of each | 0, 32, 0 | 0, 5, 27 | 28, 594, 59,619 | 5% |
+| 30 gateways, 10 s | 0, 8, 0 | 0, 3, 5 | 0, 4, 1,155 | 0% |
+| 3,000 devices in 25 µg/m³ more haze, eight of each | 47, 17, 0 | 0, 47, 17 | 72, 544, 5,859 | 33% |
 
-Up to 9% of spots were `undecided` in calm air under the first rule, and each such spot holds back the site's all-clear.
+These seeds were run twice, before and after spots took on a silent neighbour's whole room, with the same smoke told. Each `undecided` spot holds back the site's all-clear.
 
 ## Open data
 
@@ -77,3 +77,5 @@ At 12,000 devices of two kinds, on two busy cores that three nodes shared. Each 
 The last two were mostly the nodes' time: they sum the newest span from its blocks at each request, which took 5.4 s of CPU for 48 windows. With 300 s windows that span has up to 30 hours,
 so a read neared its deadline. Three quarters went on packing tallies at Zstandard's level 16, only to unpack them. At level 1 it takes 1.4 s.
 The correction's 180 days were the worst of the client's costs, so older days now screen only the sensors at stations, which changes no answer.
+
+The hour of a recut is still read as history, 200 ids at a time, which added about 10 s to `devices` and `air`. No run had more than five hours of 12,000 devices on real nodes.
