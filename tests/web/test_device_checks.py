@@ -71,4 +71,4 @@ def test_a_node_with_only_its_own_bundle_can_check_a_site_that_needs_tokens(tmp_
     with Rig(tmp_path / "site", timing=Timing(600, 60), secure=True) as rig:
         rig.publish(FIRST)
         vicinal("bundle", rig.site.path, "--node", "n1", "--out", tmp_path / "n1")
-        assert len(asyncio.run(devices._table_of(tmp_path / "n1"))) == 36
+        assert len(rig.run(devices._table_of(tmp_path / "n1"))) == 36
