@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.replication.playing import deliver, play
+from tests.replication.playing import count_builds, deliver, play
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.interfaces import Intake
@@ -140,6 +140,18 @@ def test_in_a_large_site_the_last_gateway_of_a_paused_replica_is_waited_for(seed
         assert (await city.watch(2))[1] == len(GATEWAYS)
 
     monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_large_site_builds_once_when_a_dead_replica_has_told_its_gateways_to_be_patient(seed, monkeypatch):
+    async def story(city, *hosts):
+        builds, city.hedge_s = count_builds(city.world, 0.1), 4.2
+        hosts[seed].frozen_until_s, window = monotonic_s() + 60, TIMING.window_at(true_s())
+        assert (await city.watch(2))[1] == len(GATEWAYS) and builds[window] == 1
+
+    monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
+    monkeypatch.setattr(Intake, "hedge_s", lambda _: 4.2)
     after_a_calm_start(story, seed)
 
 

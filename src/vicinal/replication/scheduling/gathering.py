@@ -346,33 +346,38 @@ class Gatherer:
         return PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
 
     def _lull_s(self, window: int) -> float:
-        """The age from which a draft is likely to stand."""
-        if self._intake.crowded():
+        """The age from which a draft is likely to stand. One that lacks a dead node's gateways is slow."""
+        is_large = self._intake.patience_s() > HEDGE_S_MIN
+        if self._intake.crowded() or (is_large and self._stranded(window)):
             return self._due_s(window)
         return min(max(self.arrivals.lull_s(window), self._moving_until_s(window)), self._due_s(window))
 
     def _due_s(self, window: int) -> float:
         """The age from which the missing gateways may be called silent."""
         missing, heard = self.arrivals.missing(window), self._peers.heard().values()
-        paths = self._via.get(window - 1, {})
-        healthy = self._healthy()
-        stranded = sum(len(missing & paths[name]) for name in paths.keys() - healthy)
+        stranded = self._stranded(window)
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
-        failing_over = stranded > 0 or (len(healthy) > 2 and self.arrivals.lacks_few(window))
+        failing_over = bool(stranded) or (len(self._healthy()) > 2 and self.arrivals.lacks_few(window))
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
         many = BLOCKED_SHARE * len(self.arrivals.expected)
         if len(missing) > many and (
             hedge_s := max([self._intake.hedge_s(), *(peer.hedge_s for peer in heard)])
         ):
             due_s = max(due_s, hedge_s + HEDGE_ARRIVES_S)
-        if (
-            stranded > many
-        ):  # Those that are on HTTPS hedge later than the rest, and then no longer stand out.
-            told_s = max(self._hedges_s.get(name, 0.0) for name in paths.keys() - healthy)
+        # Those that are on HTTPS hedge later than the rest, and then no longer stand out.
+        if sum(stranded.values()) > many:
+            told_s = max(self._hedges_s.get(name, 0.0) for name in stranded)
             due_s = max(due_s, min(self._intake.patience_s() + FAILOVER_S, RECONNECT_S), told_s + FAILOVER_S)
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()
+
+    def _stranded(self, window: int) -> dict[str, int]:
+        """How many of the missing gateways last came through each replica that is now in trouble, if any."""
+        missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
+        return {
+            name: count for name in paths.keys() - self._healthy() if (count := len(missing & paths[name]))
+        }
 
     def _troubled(self, window: int) -> set[str]:
         """The replicas that were out of action shortly before the window closed, or since."""
