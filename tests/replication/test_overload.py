@@ -39,6 +39,22 @@ def test_a_backlog_is_taken_and_published_under_lasting_overload(seed):
     play(story, seed)
 
 
+def test_a_large_site_under_overload_revises_one_window_of_a_cell_at_a_time(monkeypatch):
+    async def story(world, host, *_):
+        CrowdedFleet(world, 6)
+        await asyncio.sleep(50)
+        now = TIMING.window_at(true_s())
+        builds, late = count_builds(world, 0.7), range(now - 20, now - 14)
+        await send_backlog(world, host, "late", late)
+        await asyncio.sleep(40)
+        assert 0 < sum(builds[window] for window in late) <= 3
+        await asyncio.sleep(60)
+        assert all(builds[window] for window in late)
+
+    monkeypatch.setattr(CrowdedFleet, "patience_s", lambda _: 5.0)
+    play(story)
+
+
 def test_under_overload_no_more_backlog_is_taken_in_a_window_than_its_share():
     async def story(world, host, *_):
         CrowdedFleet(world, 6)

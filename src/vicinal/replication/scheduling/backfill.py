@@ -9,6 +9,7 @@ from itertools import chain, islice
 
 from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.reports.hedging import HEDGE_S_MAX
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Intake, ReplicaConfig
@@ -189,7 +190,10 @@ class Backfill:
         older = [] if in_turn else missed
         old, builds = iter(older), asyncio.Lock()
         async with Background() as background:
-            lanes = [self._work(iter(in_turn), end_s), *(self._work(late, end_s) for _ in range(LANES))]
+            lanes = [
+                self._work(iter(in_turn), end_s),
+                *(self._work(late, end_s) for _ in range(self._lanes())),
+            ]
             lanes += (self._fill(old, builds, end_s) for _ in range(min(self._gap_lanes, len(older))))
             await asyncio.gather(*map(background.attempt, lanes))
         if older:
@@ -197,6 +201,10 @@ class Backfill:
             self._gap_lanes = (
                 max(self._gap_lanes // 2, 1) if overran else min(2 * self._gap_lanes, GAP_LANES_MAX)
             )
+
+    def _lanes(self) -> int:
+        """Each lane makes a revision in every shift, and a large site's cost as much as a live block."""
+        return 1 if self._gatherer.pressed() and self._intake.patience_s() > HEDGE_S_MAX else LANES
 
     def _held_before(self, end: int) -> int:
         """History from before the site began waits for a window of the present, or it would pass for that."""
