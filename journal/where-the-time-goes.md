@@ -110,3 +110,4 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 
 **The next question** needs the full size again: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?
 That run failed, for reasons that only showed with five groups on uneven machines. So the same cluster must say whether their cures work.
+The second lost nothing, but was slow as a zone failed and as it returned. A third must say what the last two changes, made for those moments, are worth.
