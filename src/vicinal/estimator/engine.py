@@ -19,7 +19,8 @@ from vicinal.estimator.intervals.habits import Habits
 from vicinal.estimator.members import Members
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.plume.smoke import Smoke, is_smoke
-from vicinal.estimator.stepwise import Stepwise
+from vicinal.estimator.small_network.kalman import SENSORS_MAX
+from vicinal.estimator.stepwise import Stepwise, finished
 
 STEP_S = 0.02
 
@@ -106,6 +107,13 @@ class Estimator:
         """Does all the learning that is due."""
         while self.learn_step():
             pass
+
+    def learn_small(self) -> None:
+        """Does the learning that is due for small networks, whose hold-outs run on from window to window."""
+        for model in self._models:
+            while model.geometry.sensors <= SENSORS_MAX and (job := model.next_job()):
+                with suppress(np.linalg.LinAlgError):
+                    finished(job[1])
 
     def learn_step(self) -> bool:
         """Works for a moment on one refit, hold-out or preparation. Returns whether more is due."""

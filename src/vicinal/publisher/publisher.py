@@ -319,6 +319,10 @@ class Publisher:
         with self._guard("estimator", None):
             self.estimator.learn()
 
+    def learn_small(self) -> None:
+        with self._guard("estimator", None):
+            self.estimator.learn_small()
+
     def learn_step(self) -> bool:
         """One short job of learning, or else of reading the alerts' history. Returns whether more is due."""
         with self._guard("estimator", None):

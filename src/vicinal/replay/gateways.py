@@ -3,7 +3,7 @@
 import math
 import multiprocessing
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from multiprocessing.connection import Connection
@@ -98,7 +98,7 @@ def sent_reports(
         return
     try:
         with ExitStack() as stack:
-            pipes = [_start_worker(stack) for _ in range(workers)]
+            pipes = [start_worker(stack, _work) for _ in range(workers)]
             for number, pipe in enumerate(pipes):
                 pipe.send(
                     ({g: each for g, each in rosters.items() if g % workers == number}, timing, kind_table)
@@ -132,29 +132,30 @@ def _packed(shipments: list[Shipment]) -> tuple[list[tuple[object, ...]], Ints, 
     return [(*each[:3], each.tallied) for each in shipments], ends, readings
 
 
-def _start_worker(stack: ExitStack) -> Connection:
+def start_worker(stack: ExitStack, work: Callable[[Connection], None]) -> Connection:
     """Starts a worker that ends when its pipe closes, so that it cannot outlive this process."""
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
-    worker = context.Process(target=_work, args=(theirs,), daemon=True)
+    worker = context.Process(target=_until_closed, args=(work, theirs), daemon=True)
     worker.start()
     theirs.close()
     stack.callback(worker.join)
     return stack.enter_context(ours)
 
 
-def _work(pipe: Connection) -> None:
+def _until_closed(work: Callable[[Connection], None], pipe: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with suppress(EOFError, ConnectionError):
-        group = GatewayGroup(*pipe.recv())
-        while True:
-            heads, ends, readings = pipe.recv()
-            parts = zip(heads, np.split(readings, ends), strict=False)
-            pipe.send(
-                group.close(
-                    [
-                        Shipment(gateway, window, at_s, part, own)
-                        for (gateway, window, at_s, own), part in parts
-                    ]
-                )
+        work(pipe)
+
+
+def _work(pipe: Connection) -> None:
+    group = GatewayGroup(*pipe.recv())
+    while True:
+        heads, ends, readings = pipe.recv()
+        parts = zip(heads, np.split(readings, ends), strict=False)
+        pipe.send(
+            group.close(
+                [Shipment(gateway, window, at_s, part, own) for (gateway, window, at_s, own), part in parts]
             )
+        )

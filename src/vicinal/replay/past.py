@@ -20,10 +20,16 @@ from vicinal.recording.rows import Readings
 from vicinal.recording.source import Frame, window_range
 from vicinal.replay.filing import RecordedFiling
 from vicinal.replay.run import Replay, usual_workers
+from vicinal.replay.shares import Share, reports_in_shares
+from vicinal.replay.stretches import STRETCH, Heard, in_stretches
 from vicinal.replication.store import ID_BYTES, MORE_TO_LOAD, REVISION_TO_LOAD, Value
 from vicinal.results import codec
+from vicinal.results.block import Block
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
+
+LONG = 4 * STRETCH
+"""Fewer windows are not worth starting processes for."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +68,11 @@ class _Excerpt:
         return np.array([theirs.get(key, -1) for key in _keys(self.city, self.kinds)])
 
     def windows(self, timing: Timing) -> Iterator[Frame]:
+        return RecordedFiling(self.city, timing, self.kinds, window_range(self, timing)).frames(
+            self.rows(timing)
+        )
+
+    def rows(self, timing: Timing) -> Iterator[tuple[int, Readings]]:
         places, listed = self.places(), self.recording.kinds
         ours = np.full(len(self.recording.city), -1)
         ours[places[places >= 0]] = np.flatnonzero(places >= 0)
@@ -70,21 +81,17 @@ class _Excerpt:
             for each in listed
         )
         wanted = window_range(self, timing)
-
-        def own_rows() -> Iterator[tuple[int, Readings]]:
-            recorded = window_range(self.recording, timing)
-            if wanted.stop <= recorded.start or recorded.stop <= wanted.start:  # A pause beside it.
-                nothing = Readings(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.float32))
-                yield from ((window, nothing) for window in wanted)
+        recorded = window_range(self.recording, timing)
+        if wanted.stop <= recorded.start or recorded.stop <= wanted.start:  # A pause beside it.
+            nothing = Readings(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.float32))
+            yield from ((window, nothing) for window in wanted)
+            return
+        for window, rows in self.recording.stamped_windows(timing, Kinds(tuple(specs))):
+            if window >= wanted.stop:
                 return
-            for window, rows in self.recording.stamped_windows(timing, Kinds(tuple(specs))):
-                if window >= wanted.stop:
-                    return
-                if window in wanted:
-                    kept = ours[rows.sensor] >= 0
-                    yield window, Readings(rows.time_us[kept], ours[rows.sensor[kept]], rows.value[kept])
-
-        return RecordedFiling(self.city, timing, self.kinds, wanted).frames(own_rows())
+            if window in wanted:
+                kept = ours[rows.sensor] >= 0
+                yield window, Readings(rows.time_us[kept], ours[rows.sensor[kept]], rows.value[kept])
 
 
 def _keys(city: City, kinds: Kinds) -> list[tuple[str, str]]:
@@ -120,8 +127,9 @@ class Past:
         ]
         return range(spans[0].start, spans[-1].stop)
 
-    def __init__(self, site: Site, recording: Recording, windows: range) -> None:
-        self._site, self._recording, self._windows = site, recording, windows
+    def __init__(self, site: Site, recording: Recording, windows: range, cores: int = 1) -> None:
+        """With several `cores`, a long recording is built `in_stretches`."""
+        self._site, self._recording, self._windows, self._cores = site, recording, windows, cores
         timing, self._excerpts = site.settings.timing, list[tuple[Configuration, _Excerpt]]()
         firsts = sorted(
             {
@@ -175,17 +183,29 @@ class Past:
         for publisher, each in zip(replay.publishers, own, strict=True):
             publisher.configuration = each
         chains: dict[tuple[int, int], bytes] = {}
-        for publication in replay:
-            block, key = publication.block, (publication.cell, publication.window)
-            summary, detail = codec.encode(
-                replace(block, summary=replace(block.summary, alerts=LOADED, outages=b""))
-            )
-            awaits = replay.awaits(*key)
-            mark = REVISION_TO_LOAD if awaits else MORE_TO_LOAD * (publication.window + 1 in self._windows)
+        for cell, (window, summary, detail) in _blocks(replay, excerpt, self._cores):
+            awaits = replay.awaits(*(key := (cell, window)))
+            mark = REVISION_TO_LOAD if awaits else MORE_TO_LOAD * (window + 1 in self._windows)
             used = chains.pop(key, b"") + (mark + hashlib.blake2b(summary + detail).digest())[:ID_BYTES]
             if awaits:
                 chains[key] = used
-            yield (
-                cells[publication.cell],
-                Value(publication.window, len(used) // ID_BYTES, used, summary, detail),
-            )
+            yield cells[cell], Value(window, len(used) // ID_BYTES, used, summary, detail)
+
+
+def _blocks(replay: Replay, excerpt: _Excerpt, cores: int) -> Iterator[tuple[int, tuple[int, bytes, bytes]]]:
+    """Each cell's number, and a block of it. A late report revises a block that another core may hold."""
+    timing, outages = replay.timing, excerpt.outages
+    windows = window_range(excerpt, timing)
+    if cores < 2 or len(windows) < LONG or any(outage.late for outage in outages):
+        return ((each.cell, _as_loaded(each.block)) for each in replay)
+    whole = Share(excerpt.city, outages, timing, excerpt.kinds, windows)
+    heard = (
+        [Heard(window, *own) for own in replay.route(reports)]
+        for window, reports in reports_in_shares(whole, excerpt.rows(timing), cores)
+    )
+    return in_stretches(replay.publishers, heard, _as_loaded, cores)
+
+
+def _as_loaded(block: Block) -> tuple[int, bytes, bytes]:
+    summary = replace(block.summary, alerts=LOADED, outages=b"")
+    return summary.window, *codec.encode(replace(block, summary=summary))

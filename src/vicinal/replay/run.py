@@ -116,7 +116,7 @@ class Replay:
 
     def _publish(self, frame: Frame, reports: Reports) -> Iterator[Publication]:
         kept = []
-        for cell, (own, halo) in enumerate(self._route(reports)):
+        for cell, (own, halo) in enumerate(self.route(reports)):
             publication = self._commit(cell, self.publishers[cell].first(frame.window, own, halo), halo)
             kept.append(((publication.summary, publication.detail), halo))
             yield publication._replace(frame=frame)
@@ -132,7 +132,7 @@ class Replay:
             window = due[1]
             kept = self._open[window]
             self._awaited[window] -= Counter(gateway for gateway, _ in reports)
-            for cell, (own, more_halo) in enumerate(self._route(reports)):
+            for cell, (own, more_halo) in enumerate(self.route(reports)):
                 encoded, halo = kept[cell]
                 halo += more_halo
                 if own:
@@ -147,7 +147,7 @@ class Replay:
         self.publishers[cell].absorb_block(block, halo)
         return Publication(cell, block.summary.window, *codec.encode(block), block, None, None)
 
-    def _route(self, reports: Reports) -> list[tuple[list[bytes], list[bytes]]]:
+    def route(self, reports: Reports) -> list[tuple[list[bytes], list[bytes]]]:
         """Each cell's own reports, and its halo's."""
         routed: list[tuple[list[bytes], list[bytes]]] = [([], []) for _ in self.layouts]
         for gateway, body in reports:

@@ -39,6 +39,7 @@ async def _load(site_path: Path, folder: Path, leave_out: bool) -> None:
     from vicinal.admin.exchange import catch_up
     from vicinal.admin.loading import Ledger, Sender
     from vicinal.core import levels
+    from vicinal.core.process import core_count
     from vicinal.node.messages.loading import LEVEL, Outcome
     from vicinal.recording.folder import Recording
     from vicinal.replay.past import Past
@@ -53,7 +54,7 @@ async def _load(site_path: Path, folder: Path, leave_out: bool) -> None:
         levels.require(site.level, LEVEL, "`vicinal load`")
         windows = Past.windows_of(site, recording)
         closed = windows[: max(timing.window_at(time.time()) - windows.start, 0)]
-        past, sender = Past(site, recording, closed), Sender(client)
+        past, sender = Past(site, recording, closed, core_count()), Sender(client)
         unlisted = past.unlisted()
         if unlisted and not leave_out and (strangers := past.strangers()):
             raise InputError(
