@@ -300,6 +300,12 @@ class Publisher:
         with self._guard("outages", window):
             self.outages.note(block.summary)
 
+    def follow(self, window: int, reports: list[bytes], halo: list[bytes]) -> None:
+        """Screens and absorbs a window that another process publishes."""
+        self.absorb_block(self._unjudged(window, reports, halo, overloaded=True), halo)
+        with self._guard("estimator", window):
+            self.estimator.learn_small()
+
     def keep_suspects(self, block: Block) -> None:
         """Takes only the suspects of the newest block, for a build that cannot wait until it is absorbed."""
         unheard = np.full(len(self.layout.city), np.nan, np.float32)
@@ -318,10 +324,6 @@ class Publisher:
     def learn(self) -> None:
         with self._guard("estimator", None):
             self.estimator.learn()
-
-    def learn_small(self) -> None:
-        with self._guard("estimator", None):
-            self.estimator.learn_small()
 
     def learn_step(self) -> bool:
         """One short job of learning, or else of reading the alerts' history. Returns whether more is due."""

@@ -16,7 +16,7 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import replace
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from typing import NamedTuple, TypeVar
 
 from vicinal.core.errors import VicinalError
@@ -60,11 +60,13 @@ def in_stretches(
         for cells in islice(windows, STRETCH):
             for cell, heard in enumerate(cells):
                 yield cell, finish(_published(publishers[cell], heard))
-        while stretch := list(islice(windows, STRETCH)):
+        for first in windows:
+            models = list(map(_models_of, publishers))
+            stretch = [_followed(publishers, cells) for cells in chain([first], islice(windows, STRETCH - 1))]
             for cell, publisher in enumerate(publishers):
                 own = [cells[cell] for cells in stretch]
-                running.append((cell, pool.submit(_build, _models_of(publisher), own, finish)))
-                _skim(publisher, own)
+                running.append((cell, pool.submit(_build, models[cell], own, finish)))
+                publisher.learn()
                 yield from collected(left=workers)
         yield from collected(left=0)
     except BrokenProcessPool as error:
@@ -79,11 +81,10 @@ def _published(publisher: Publisher, heard: Heard) -> Block:
     return block
 
 
-def _skim(publisher: Publisher, stretch: list[Heard]) -> None:
-    for heard in stretch:
-        publisher.absorb_block(publisher.first(*heard, overloaded=True), heard.halo)
-        publisher.learn_small()
-    publisher.learn()
+def _followed(publishers: Sequence[Publisher], cells: list[Heard]) -> list[Heard]:
+    for publisher, heard in zip(publishers, cells, strict=True):
+        publisher.follow(*heard)
+    return cells
 
 
 def _models_of(publisher: Publisher) -> bytes:
