@@ -127,6 +127,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The read port under a storm](read-port.md)
 - [Reads in batches, and a fair share of a saturated node](reads-in-batches.md)
 - [A sensor's day, from tiles](history-in-tiles.md)
+- [`vicinal load` on every core](loading-in-stretches.md)
 - [What the map reads, and how it survives its node](map.md)
 - [A map for a duty officer and a resident](map-for-people.md)
 - [What was known then, and what may reassure](known-then.md)

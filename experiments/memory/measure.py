@@ -47,7 +47,7 @@ def age(worker: Cells, cell: str, hour: int) -> None:
             means[:] = 0.1 * random.standard_normal(len(means))
 
 
-async def main(data_dir: Path) -> None:
+async def main(data_dir: Path) -> None:  # noqa: C901
     cell, tape = msgspec.msgpack.decode(
         (folder / "outage.tape").read_bytes(), type=tuple[str, list[msgspec.Raw]]
     )
