@@ -18,7 +18,7 @@ from verification.blackbox.record import Entry, entries
 from verification.ledger.books import Books
 from verification.ledger.readers import unix
 from verification.ledger.site import NODES
-from verification.ledger.town import DISTRICTS, HUBS, SLOTS, THRESHOLD, WINDOW_S, smoke, window_of
+from verification.ledger.town import DISTRICTS, HUBS, PERIOD_S, SLOTS, THRESHOLD, WINDOW_S, smoke, window_of
 
 
 class Promise(Enum):
@@ -127,6 +127,10 @@ class Judge:
         self._check_bounds()
         self._check_alerts()
         self._count_needless_estimates()
+        lags_s = [each.sent - each.slot for each in self._books.readings.values() if not each.is_dated]
+        self.figures.append(
+            f"senders were up to {max(lags_s, default=0):.1f} s into a period of {PERIOD_S} s"
+        )
         self.figures.append(
             f"results with too many possible readings to judge: {len(self._books.too_crowded)}"
         )
