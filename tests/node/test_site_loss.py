@@ -70,6 +70,24 @@ def test_no_version_is_given_to_a_second_value(tmp_path, request, nodes, backed_
     assert history(tier.client(), other, live, live + 1)[live]["version"] < SERIAL_GAP
 
 
+def test_apply_does_not_pass_while_the_folder_lacks_the_floor(make_tier, tmp_path):
+    """A second loss would otherwise give the same versions again."""
+    tier = make_tier(gateways=4)
+    vicinal("backup", *tier.folders("n1"), "--node", "n1", "--out", tmp_path / "backup")
+    tier.kill()
+    for name in "n1", "n2", "n3":
+        shutil.rmtree(tier.data(name))
+        folder, *data = tier.folders(name)
+        vicinal("restore", folder, tmp_path / "backup", "--node", name, *data)
+    tier.start("n1", "n2")
+    until(lambda: "no answer" not in [problems(tier, name) for name in ("n1", "n2")])
+    assert "run this command again once n3 can answer" in vicinal("apply", tier.site.path, code=2)
+    tier.start("n3")
+    until(lambda: problems(tier, "n3") != "no answer")
+    vicinal("apply", tier.site.path)
+    assert len(Site.open(tier.site.path).newest.pool.rebuilds) == 1
+
+
 def test_a_node_that_dies_just_after_catching_up_has_lost_nothing(make_tier):
     """So beside a second node's lost disk, it makes no majority that has."""
     tier = make_tier(gateways=4)

@@ -24,6 +24,7 @@ from vicinal.admin.exchange import (
     fetch_floors,
     refuse_archived_change,
     refuse_lost_change,
+    require_floors,
     title,
 )
 from vicinal.admin.imposing import propose_or_impose
@@ -128,6 +129,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> Configurati
     else:
         await interrupted.await_outcome(client, list(acceptors), say)
         _require_registrars(site, acceptors)
+        if not request.is_urgent():
+            require_floors(site, news)
     if not request.is_urgent() and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):

@@ -114,6 +114,19 @@ async def fetch_floors(
     return acceptors
 
 
+def require_floors(site: Site, news: dict[str, News]) -> None:
+    """Raises while restored nodes have yet to make that edit, lest the folder be taken to have it."""
+    if any(each.awaits_change or each.lacking for each in news.values()):
+        return  # `status` asks for another `apply`, which will fetch it.
+    if cells := floors.awaiting(site, {name: each.lost_before for name, each in news.items()}):
+        silent = sorted({name for cell in cells for name in site.cell(cell).replicas}.difference(news))
+        until = f"{' and '.join(silent)} can answer" if silent else "they have caught up"
+        raise Unavailable(
+            "the nodes go on, but have yet to raise earlier results' versions in an edit that this folder "
+            f"needs; run this command again once {until}"
+        )
+
+
 async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[str, News]:
     """If all the nodes have lost their disks, only gateways can show that this folder is an old copy."""
     news = await ask_news(client, names)
