@@ -3,7 +3,7 @@
 import pytest
 
 from verification.ledger.judge import Judge, Promise, Row
-from verification.ledger.town import WINDOW_S, Sensor, slots_of, value
+from verification.ledger.town import HUBS, WINDOW_S, Sensor, slots_of, value
 
 WINDOW = 1_800_000_000
 SENSORS = {"g00-0": Sensor("g00", "d0", "pm25", 47.2, 15.6)}
@@ -76,3 +76,41 @@ def test_a_sound_record_breaks_nothing():
 )
 def test_a_spoiled_record_breaks_its_promise(spoiled, promise):
     assert promise in broken(**spoiled)
+
+
+def test_an_empty_record_does_not_pass():
+    assert Judge([{"type": "begin", "time": WINDOW, "sensors": SENSORS}]).run().verdict() == "INCOMPLETE"
+
+
+@pytest.mark.parametrize(
+    ("counts_in", "promises"),
+    [((0,), set()), ((1,), set()), ((0, 1), {Promise.ONCE}), ((), {Promise.KEPT})],
+)
+@pytest.mark.parametrize("status", ["exact", "partial"])
+def test_an_undated_post_that_was_long_on_its_way_counts_in_just_one_window(counts_in, promises, status):
+    def at(after_s, kind, **fields):
+        return {"type": kind, "time": WINDOW + after_s, **fields}
+
+    def delivery(slot, read, took_s):
+        readings = [("hu-0", WINDOW + slot, read)]
+        yield at(slot + 1, "sent", readings=readings, dated=False)
+        yield at(slot + 1 + took_s, "answered", readings=readings, gateway=HUBS, status=202, mqtt=False)
+
+    def audited(place):
+        values = [reads[slot] for slot in slots_of(place * WINDOW_S)] + [22.0] * (place in counts_in)
+        row = exact(1, values)._replace(id="hu-0", window=WINDOW + place * WINDOW_S)
+        if status == "partial" and place in counts_in:
+            row = row._replace(status=status, lo=0.0, hi=99.0, observed=2 / 3)
+        answer = {"status": 200, "rows": [row], "error": "", "window": row.window}
+        return at(91, "read", node="n1", path="/", purpose="audit", asked=WINDOW + 90, **answer)
+
+    reads = {slot: value("hu-0", "pm25", slot) for slot in range(0, 2 * WINDOW_S, 2)}
+    record = [
+        at(-20, "begin", sensors={"hu-0": Sensor(HUBS, "d0", "pm25", 47.2, 15.6)}),
+        *(entry for slot, read in reads.items() for entry in delivery(slot, read, 0.1)),
+        *delivery(1, 22.0, WINDOW_S),
+        at(90, "audit", title="last", first=WINDOW, stop=WINDOW + 60, promised_by=WINDOW + 80),
+        *map(audited, (0, 1)),
+        at(92, "audited", datagrams=1),
+    ]
+    assert set(Judge(record).run().broken) == promises

@@ -11,7 +11,7 @@ from pathlib import Path
 from verification.blackbox.deployment import HOST
 from verification.ledger.editor import EDITS, RECUTS
 from verification.ledger.faults import LANES
-from verification.ledger.judge import Promise, judge
+from verification.ledger.judge import judge
 from verification.ledger.site import HUB_PORTS, enter_namespaces, installed
 from verification.ledger.town import devices, pole_sensors
 from verification.ledger.trial import Trial
@@ -43,7 +43,7 @@ def main() -> None:
         time.sleep(20)
         trial.restore_all(backups)
         trial.audit("after the loss of all nodes")
-    sys.exit(judge(trial.record.path, waived=[Promise.BACKUP]))
+    sys.exit(judge(trial.record.path))
 
 
 if __name__ == "__main__":

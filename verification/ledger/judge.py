@@ -8,7 +8,6 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Collection
 from datetime import UTC, datetime
 from enum import Enum
 from pathlib import Path
@@ -19,6 +18,9 @@ from verification.ledger.books import Books
 from verification.ledger.readers import unix
 from verification.ledger.site import NODES
 from verification.ledger.town import DISTRICTS, HUBS, PERIOD_S, SLOTS, THRESHOLD, WINDOW_S, smoke, window_of
+
+RAISE_MIN = 1_000_000
+UNJUDGED_SHARE_MAX = 0.02
 
 
 class Promise(Enum):
@@ -78,7 +80,9 @@ class Row(NamedTuple):
     def is_had_in(self, rows: dict[tuple[str, str, int], "Row"]) -> bool:
         """A raise of all versions after a loss is no revision, so it is not sent or archived again."""
         had = rows.get(self.key)
-        return had is not None and (had.version >= self.version or self.says_the_same(had))
+        if had is None or had.version >= self.version:
+            return had is not None
+        return self.version - had.version >= RAISE_MIN and self.says_the_same(had)
 
 
 class Sighting(NamedTuple):
@@ -135,6 +139,13 @@ class Judge:
             f"results with too many possible readings to judge: {len(self._books.too_crowded)}"
         )
         return self
+
+    def verdict(self) -> str:
+        """Only an upgrade restores backups with the gateways stopped, and it may meet no full disk."""
+        waived = Promise.DIAGNOSIS if self._of("silence") else Promise.BACKUP
+        unjudged = len(self._books.too_crowded) / max(1, len(self._story))
+        is_complete = unjudged <= UNJUDGED_SHARE_MAX and set(Promise) <= {waived, *self.checked}
+        return "FAILED" if self.broken else "PASSED" if is_complete else "INCOMPLETE"
 
     def _on_failure(self, entry: Entry) -> None:
         self.expect(Promise.RUNS, False, entry["text"][-600:])
@@ -266,13 +277,14 @@ class Judge:
         is_crowded = len(sent) > len(placed) and row.count
         counted = books.counted(row.id, row.window, row.mean, entry["time"]) if is_crowded else []
         fitting = [each for each in counted if each.issuperset(placed)]
-        is_kept = fitting or (row.count >= len(placed) and (row.status != "exact" or not is_crowded))
+        is_plain_mean = row.status == "exact" or all(each.gateway == HUBS for each in sent)
+        is_kept = fitting if is_crowded and is_plain_mean else row.count >= len(placed)
         self.expect(Promise.KEPT, is_kept, title, row, entry, placed)
         if len(placed) == len(sent) == SLOTS and all(map(books.is_at_home, placed)):
             self.expect(Promise.REPLACED, row.status == "exact", title, row, entry)
-        if fitting and row.status == "exact":
+        if fitting:
             self._may_be_used.update(*fitting)
-            for reading in set.intersection(*fitting):
+            for reading in set.intersection(*fitting) if is_plain_mean else ():
                 self._uses[reading].add(row.window)
         if row.window >= self._audit["first"] and (known := self._seen_by(row.key, self._audit["time"] - 15)):
             self.expect(Promise.FEED, known.row.is_had_in(self._fed), title, known.row)
@@ -288,12 +300,13 @@ class Judge:
             may_be_refused = not (reading.is_dated and books.is_at_home(reading))
             is_taken = reading.status == 202 or (reading.status == 422 and may_be_refused)
             self.expect(Promise.TAKEN, is_taken, clock(reading.sent), reading)
-            if not reading.has_its_own_period() and books.must_count(reading, audit["promised_by"]):
-                rows = [self._seen_by((reading.name, "pm25", each), math.inf) for each in reading.windows()]
-                may_hold = any(not each or (each.row.status == "partial" and each.row.count) for each in rows)
-                self.expect(
-                    Promise.KEPT, reading in self._may_be_used or may_hold, clock(reading.sent), reading
-                )
+            is_audited = reading.windows()[0] >= audit["first"]
+            if (
+                is_audited
+                and not reading.has_its_own_period()
+                and books.must_count(reading, audit["promised_by"])
+            ):
+                self.expect(Promise.KEPT, reading in self._may_be_used, clock(reading.sent), reading)
         self._audit = None
 
     def _on_sql(self, entry: Entry) -> None:
@@ -426,8 +439,8 @@ class Judge:
             self.figures.append(f"live but first estimated, on {takers}: {missed:,} of {live:,}")
 
 
-def judge(path: Path, waived: Collection[Promise] = ()) -> int:
-    """Prints the verdict, and returns the exit status. `waived` promises need not have been checked."""
+def judge(path: Path) -> int:
+    """Prints the verdict, and returns the exit status."""
     record = list(entries(path))
     judged = Judge(record).run()
     for promise in Promise:
@@ -440,10 +453,9 @@ def judge(path: Path, waived: Collection[Promise] = ()) -> int:
     print(
         *judged.figures, f"{kinds['fault']} faults, {kinds['applied']} edits; tracebacks in {logs}", sep="\n"
     )
-    unchecked = [each for each in Promise if not judged.checked[each] and each not in waived]
-    print(verdict := "FAILED" if judged.broken else "INCOMPLETE" if unchecked else "PASSED")
+    print(verdict := judged.verdict())
     return int(verdict != "PASSED")
 
 
 if __name__ == "__main__":
-    sys.exit(judge(Path(sys.argv[1]), waived=Promise))
+    sys.exit(judge(Path(sys.argv[1])))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from verification.blackbox.deployment import HOST, Release
 from verification.ledger.editor import EDITS, RECUTS
-from verification.ledger.judge import Promise, judge
+from verification.ledger.judge import judge
 from verification.ledger.site import HUB_PORTS, NODES, enter_namespaces, installed
 from verification.ledger.town import GATEWAYS, devices, pole_sensors, window_of
 from verification.ledger.trial import Trial
@@ -90,7 +90,7 @@ def main() -> None:
             trial.record.add("restored", name=backups.name)
             trial.read_all(stop)
             trial.record.add("compared")
-    sys.exit(judge(trial.record.path, waived=[Promise.DIAGNOSIS]))
+    sys.exit(judge(trial.record.path))
 
 
 if __name__ == "__main__":
