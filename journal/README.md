@@ -38,6 +38,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [What cutting a city into cells costs](cell-cuts.md)
 - [Changing plans](changing-plans.md)
 - [Edits: changing a city without new cells](edits.md)
+- [Edits by row, at the cost of what they change](edits-by-row.md)
 - [Telling an outdated list from a new wish](stale-lists.md)
 - [The start read](start-read.md)
 - [Zones](zones.md)

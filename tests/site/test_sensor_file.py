@@ -155,10 +155,14 @@ def test_a_patch_costs_only_its_own_cells_a_new_layout(tmp_path, patching, monke
     assert len(made) < len(before)
 
 
-def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(tmp_path, patching, monkeypatch):
+@pytest.mark.parametrize("level", [3, 4])
+def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(
+    tmp_path, patching, monkeypatch, level
+):
     monkeypatch.setattr(last_update, "GATEWAYS_MIN", 0)
-    site = create_site(tmp_path / "site", city := make_city(40), sensors_max=700)
+    site = create_site(tmp_path / "site", city := make_city(40), sensors_max=700, level=level)
     edited, lost, restored = city.gateway_ids[:3]
+    patched = [edited] if level == 3 else []
     note, sensors = site.path / last_update.NAME, city.of_gateways(city.gateway_ids)
 
     def outdated():
@@ -166,7 +170,7 @@ def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(tmp_pat
 
     def update():
         enrolment.update_gateways(site)
-        until(lambda: note.touch() or outdated() == [edited])  # File times are coarse.
+        until(lambda: note.touch() or outdated() == patched)  # File times are coarse.
 
     decide(site, 2, city := city.take(np.setdiff1d(sensors, city.of_gateways([edited])[:1])))
     until(lambda: note.touch() or outdated() == [edited])
@@ -174,7 +178,11 @@ def test_a_large_site_reads_only_the_gateways_files_that_may_be_outdated(tmp_pat
     paths.gateway_file(site.path, lost).unlink()
     stale = msgspec.structs.replace(GatewayFile.read(site.path, restored), lateness_days=999)
     paths.gateway_file(site.path, restored).write_bytes(stale.encode())
-    assert outdated() == [edited, lost, restored]
+    assert outdated() == [*patched, lost, restored]
+    update()
+    decide(site, 3, city := city.take(np.setdiff1d(np.arange(len(city)), city.of_gateways([lost])[:1])))
+    assert outdated() == [*patched, lost]
+    patched += [lost] if patched else []
     update()
     files = [GatewayFile.read(site.path, name) for name in city.gateway_ids]
     assert [file.roster for file in files] == list(map(city.roster, range(len(files))))
