@@ -57,3 +57,34 @@ An export cannot just go by the lists that were due in its period, since a repli
 Before it landed, nine schedules of the whole simulation had an edit as about every second fault, beside recuts, spares, restores, wiped and old disks, the archive, and a rolling upgrade from
 0.4.0.dev2's own code. None of their 86 faults broke a promise. Nor did 9 faults of `vicinal chaos` with gateways, or 13 with hubs. No gateway of an earlier release was run against a delta, though what gateways are sent is unchanged.
 
+## Measurements
+
+`benchmarks/edits.py`: 200,000 labelled sensors, a quarter with gains, on three nodes with no gateways running. The nodes and the command shared three cores of a machine at load averages of 50 to 90.
+Releases, and sites, took turns. The old release was given the whole list.
+
+| One addition | Seconds | Bytes stored |
+|---|---|---|
+| 0.4.0.dev2, three runs of three | 7.9 to 11.9, median 11.4 | 4.1 MB |
+| By row, but stored as before; one run | 3.7 to 4.0 | 4.1 MB |
+| **Now**, three runs of three | 1.9 to 2.6, median 2.5 | 664, or 3,514 for a site's first |
+| Now, all on hubs; one run | 2.2, 2.4 and 3.2 | The same |
+| After 2,000 edits; one run | 3.3 to 4.1. It was 4.0 and 4.6 while every gateway's file that any edit had touched was read again | 667 |
+
+The 2,000 edits are written straight to the folder, each in a window of its own. They come to 1.2 MB. The first `apply` after them took 18 s, presumably to write the gateways' files that they had skipped.
+
+| Seconds | Fresh | After 2,000 edits | Ratio of medians |
+|---|---|---|---|
+| A first start | 7.1 | 8.0 | 1.1 |
+| A restart | 14.9, 15.2, 16.0 | 16.2, 15.0, 17.6 | 1.1 |
+| An export of one window | 6.4, 7.3, 5.1, 8.0 | 8.1, 7.9, 11.8, 9.5 | 1.3; the worst pair was 2.3 |
+| A node's bundle | 0.77, 0.85, 0.73, 0.85 | 1.69, 1.73, 2.02, 2.41 | **2.3**, where the target was 2 |
+| An empty node with the site's first bundle | | 85, once | **Far over** |
+
+## What stands in the way
+
+- **A bundle** copies 2,000 more files. In one profile, `syncfs` took 0.46 s on a disk that others were writing to, and copying and opening 0.3 s each. One file for a run of headers would remove most of that.
+- **An empty node with an old bundle** fetches, checks and syncs each edit by itself, at 41 ms each. `AskPlan` could ask for many.
+- **The command** still builds and compares the whole list, which takes about 0.5 s at 200,000 sensors and grows with the list. Imports take about 1.2 s.
+- **An export that spans many edits** fetches the cell's whole list for each one that its blocks name. That was not timed.
+- **Every gateway** is still sent its schedule after each edit of the list, whether or not its own sensors changed. The timings had no gateways.
+- A hub's index repeats the kinds in each term: 1.9 MB for 2,000 edits within the lateness.
