@@ -20,7 +20,7 @@ from vicinal import __version__
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.rpc.compression import BYTES_MIN, compressed, expanded
-from vicinal.rpc.pacer import Key, Pacer
+from vicinal.rpc.pacer import PIECE_BYTES_MIN, Key, Pacer
 from vicinal.rpc.tcp_counts import TcpCounts, counts_of
 
 log = logging.getLogger(__name__)
@@ -369,10 +369,10 @@ class RpcConnection(asyncio.Protocol):
             self._queue(number, kind, payload)
 
     def _send_piece(self, key: Key, piece: bytes | memoryview) -> None:
-        """Each is written by itself. Those that shared a TLS record could only arrive together."""
-        self._flushing = True
+        """Only small ones share a write, since those in one TLS record can only arrive together."""
         self._queue(key[0], _Kind.REPLY_PIECE if key[1] else _Kind.CALL_PIECE, piece)
-        self._write()
+        if sum(map(len, self._unsent)) >= PIECE_BYTES_MIN:
+            self._write()
 
     def _queue(self, number: int, kind: _Kind, payload: bytes | memoryview) -> None:
         if not self._flushing:
