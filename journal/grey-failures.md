@@ -92,3 +92,11 @@ about when the story did, which may explain both, but that was not traced. The l
 - The probe tests the data folder, and not each cell's files.
 - `vicinal chaos` has no loss of a site that loses data. `tests/node/test_site_loss.py` has that, on a small city.
 - CUBIC, many cells on a node, and the pacer's cost for a catch-up on a fast link were not measured.
+
+## After the work on narrow links
+
+| Run | Result |
+|---|---|
+| `--grey --seed 1`, 13 faults | **Failed:** 10 of 11 causes were named in time, and no sound node was called down. On saturated cores a starved node gave no status, and so was named after 43 s. Its peers now pass on its lag, and in one such run since it was named after 15 s |
+| The outside scripts of these bugs | All six pass, and so do their controls |
+| A day's gap, 150 ms apart | **About 20 windows a second on shared cores, where 5 minutes need 29.** It was stopped. Side by side, the code before and after had each filled 505 in 70 s |

@@ -658,3 +658,18 @@ It ran at `c27dbd8c` on four cores, which other tests shared, with 47 faults. It
 
 So a correction takes the catch-up, the fill, up to one window, and that window's wait. With 40,000 sensors on a core for each node, that is about the whole 30 s.
 Only a correction between closes would take out the last two. Seeds 13003 and 15002 were not run again.
+
+## The old seeds again, on shared cores
+
+Other tests kept all their cores busy, so their timing shows little. None lost a report, gave a wrong value or sent a version back.
+
+| Seed | Code | Verdict |
+|---|---|---|
+| 13003 | Before [early corrections](early-corrections.md) | **It did not start:** a node was not ready in 120 s. It was not run again |
+| 15001 | The same | **Failed,** with 39 faults. Two windows took up to 16.9 s, 64 live messages were late, and four for missed windows by up to 3.7 s. Windows beside those took 6 to 14 s |
+| 15002 | With those, and most of [narrow links](narrow-links.md) | **Failed,** with 25 faults. Windows took 2 to 20 s between faults and up to 28 s in them, so 23 were late, with 566 messages and 17 reports, and the last recovery never counted. A lone node's refusals took 3 to 8 s. One hazard had no correction when the record ended, and the last block still listed its window as unreviewed |
+| Simulation 401171 | Final | **Fails as before,** since its outage is at level 2. At level 4 it passes |
+| Simulation 402118 | Final | Passes, with other faults than it first drew |
+
+In 15002 the slowest minutes began with `slow-links`, so a link that stayed called narrow was suspected. No refusal had a narrow link's deadline, and in another run on the same cores that finding ended within 15 s of the fault.
+No early correction was seen in 15002's record. Simulations 930001 to 930003, with outages beside restores, recuts and clocks, pass.

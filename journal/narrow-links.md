@@ -14,7 +14,7 @@ dropped packet logged.
 | A commit passes other blocks. Live blocks are paced once a backlog has shown the link's rate | About 180 | 1.8 s |
 | A probe finds the rate sooner, and readers borrow later | About 170 | 1.7 s |
 | A longer memory of the shortest round trip, and no replica yields for round trips that its own blocks cause | 9 | 0.36 s |
-| **Each piece is a TLS record of its own** | **None,** in three runs of two seeds | 0.12 to 0.15 s |
+| **Each piece is a TLS record of its own** | **None,** in two seeds, and then in `--grey` | 0.12 to 0.15 s |
 
 ## The cause
 
