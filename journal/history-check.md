@@ -662,6 +662,7 @@ Only a correction between closes would take out the last two. Seeds 13003 and 15
 ## The old seeds again, on shared cores
 
 Other tests kept all their cores busy, so their timing shows little. None lost a report, gave a wrong value or sent a version back.
+Since 27a7f405 odd seeds edit by rows, and points are now read too. So later runs of 13003, 13005 and 15001 are not the workload that failed. The 15001 below is older than both.
 
 | Seed | Code | Verdict |
 |---|---|---|

@@ -8,10 +8,16 @@ A model tester who wrote none of these read the fault checks against ec1130d2. T
 | The checker passed any repeated raise of a version after `restore-all` | `checkers/floors.py` allows a window only a sum of different floors that restores have earned, and a period that much for each window. Each raise with no revision needs a restore of its own between the two reads. Ten of its 18 cases fail without it, and a run with seven restores passed it |
 | `_follows_a_source` excuses a revision, and has no test | It had one, `tests/chaos/test_derived_versions.py`, which calls it only through `among_themselves`. One case fails if it excuses nothing, and seven if it excuses all. Three of those are new: another window, a kind that is not derived, and a result that is known |
 
-`narrow-link` goes by the same least bandwidth. Its first divisors were not kept, so 4 and 8 are inferred from the logs of its first runs, which all show 4,000 bytes a second.
+A second reader accepted the backlog's fault, the floors and the points as stricter, but found that **the same change had eased `narrow-link`:** from 20,000 sensors its link was four times as wide.
+That is put back, to a 16th or 32nd of at least 1 Mbit/s.
 
 Chaos now also reads points, one for every 20 other reads. They must be well formed, never early and never go back, and a window's first view must be the same on all nodes.
-Their bounds are not held to the truth. They draw on a random stream of their own, but they shift the timing of old seeds in the whole simulation.
+They made two loaded tests fail:
+
+- `tests/live/test_upgrade.py` was wrong. Release 0.1.0 has no `/v1/point`, so a node's 404 for a point is now passed over until its old process has stopped.
+- `tests/chaos/test_rolls.py` is right, is unchanged, and **can still fail.** Level 4's release gives a point other bounds than the one before, whatever the block's level, against the rule in `core/levels.py`. The means agreed. To mend it, the old interpolator and its C twin must be kept for older blocks, with bounds that are known to be too narrow.
+
+Points' bounds are not held to the truth. They draw on a random stream of their own, but they shift the timing of old seeds in the whole simulation.
 
 `test_a_hazard_in_a_missed_minute_is_told_within_30_s` was an expected failure that looked for the correction among the listed ones. `tests/alerts/test_early.py` and
 two tests in `test_delivery.py` replace it, and ask that it be sent.

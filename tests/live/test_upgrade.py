@@ -40,6 +40,7 @@ def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
     site, backup = tmp_path / "site", tmp_path / "backup"
     command = [sys.executable, "-P", HERE / "released_city.py", site, f"http://{loopback_addresses(1)[0]}/"]
     command += map(str, itertools.islice(TURNS, 100))
+    stopped_s = {}
     with contextlib.ExitStack() as stack:
         old = stack.enter_context(
             subprocess.Popen(command, env=released, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
@@ -52,6 +53,7 @@ def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
         def stop(*nodes):
             print(*nodes, file=old.stdin, flush=True)
             assert old.stdout.readline() == "stopped\n"
+            stopped_s.update(dict.fromkeys(nodes, time.time()))
 
         sleep_until(new.story.at_s(6))
         subprocess.run([*VICINAL, "backup", site, "--node", "n3", "--out", backup], env=released, check=True)
@@ -72,9 +74,10 @@ def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
         assert (old.wait(), new.unasked_endings()) == (0, [])
 
     history = checker.load(site, [new.records, site / "data" / "records"], faults)
-    # The release gave no warnings, and kept no first versions.
+    # The release gave no warnings, kept no first versions, and had no route for points.
     upgraded = history.story.timing.window_at(end_s)
     reads = [read for read in history.reads if read.ask is not Ask.FIRST or read.windows[0] >= upgraded]
+    reads = [r for r in reads if r.ask is not Ask.POINT or r.status != 404 or r.asked_s > stopped_s[r.node]]
     verdict = checker.check(dataclasses.replace(history, rules=(), reads=reads))
     assert verdict.verdict == "pass", verdict.describe()
     assert verdict.evidence["hours and days"] and verdict.evidence["alerts owed"]

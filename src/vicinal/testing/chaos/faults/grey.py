@@ -84,11 +84,8 @@ def flapping_link(s: Nemesis) -> Fault:
 
 def narrow_link(s: Nemesis) -> Fault:
     """A node's links have a small part of the bandwidth that the manual asks for."""
-    shape = Shape(
-        0.015,
-        bytes_per_s=_least_bytes_per_s(s) / s.random.choice((4, 8)),
-        queue_s=s.random.choice((0.5, 2.0)),
-    )
+    bytes_per_s = max(125_000, _least_bytes_per_s(s)) / s.random.choice((16, 32))
+    shape = Shape(0.015, bytes_per_s=bytes_per_s, queue_s=s.random.choice((0.5, 2.0)))
     return _shape_links(s, Cause.LINK_NARROW, shape)
 
 
