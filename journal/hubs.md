@@ -112,7 +112,7 @@ A hub cannot tell a dead twin from one that is cut off and taking the same post,
 
 A hub takes the nodes' time only if it knows of no earlier proposal, since twins that are in touch decide on the earliest. With three hubs *all* twins must have a proposal,
 or two in touch and a third with the nodes would share no witness. The first version kept keys in the nodes' memory. A tester (a model) restarted two nodes in turn during a cut, and a post counted twice, so they are now in a file.
-It is not synced: a cut together with a power cut of most nodes is two faults.
+It is not synced: a cut together with a power cut of most nodes is two faults. A node whose disk is younger than the cut abstains, unless its first caller was a new hub, or a new site with one hub up would refuse keys for 15 minutes.
 
 ## When a post came
 
@@ -133,7 +133,7 @@ a reading is not named if its sensor has the same value, dated by arrival, withi
 ## A full queue with no ticks in it
 
 While all hubs are away nobody ticks, so no serial goes missing, and resuming the session makes room before the first tick. A hub now sends a mark as another client first. A full queue drops it.
-A broker that drops its oldest keeps it, and is still not noticed.
+A broker that drops its oldest keeps it, but drops the hub's will, which heads the queue. That is tested only in the simulation.
 
 ## Fast devices
 
@@ -146,7 +146,7 @@ Three were eased before the simulation's first commit, and nothing records which
 
 | Check | Now |
 |---|---|
-| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is an expected failure |
+| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is a limit with a twin |
 | A window could have received more readings than it counted | Restored: they are equal |
 | A first report within 3.5 s of the close | 1.5 s. The worst of 75 seeds was 1.2 s |
 
@@ -177,7 +177,7 @@ Runs had four cores of a busy machine for everything.
 - Undated messages that no hub could date cannot be released, as a gateway's can.
 - `replay` makes groups' reports with `Aggregator`.
 - Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
-- Four expected failures in `test_twins.py`. A copy across a close and a cluster's first reordered message need the nodes to take a reading back. A queue that drops its oldest needs a will, as gateways leave.
-  Nodes that lose their disks in turn during a cut forget keys: one whose disk is younger than the cut could abstain.
+- Two expected failures in `test_twins.py`, for a cluster of brokers. A junior could file a stretch only once its senior's checksum agrees, and otherwise name what the senior's readings lack.
+- A plain old copy of a node's disk does not know that it lacks keys.
 - A hub that restarts with no node in reach answers 422 for a device that only its twin's list has, where 503 would keep the reading.
 - No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import math
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -192,9 +194,9 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outl
     assert hub.post() and batches[-1].schedule == 1
     del hub.nodes._ask
 
-    async def witness(proposals_ms):
+    async def witness(proposals_ms, apart_s=math.inf):
         with suppress(Unavailable):
-            return await hub.nodes.witness("n1", proposals_ms)
+            return await hub.nodes.witness("n1", proposals_ms, apart_s)
 
     now_ms = round(1000 * time.time())
     assert hub.run(witness({2**64 - 1: now_ms, 3: now_ms - 10**6}))
@@ -202,3 +204,10 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outl
     tier.start("n1")
     later = dict.fromkeys([2**64 - 1, 3, 5], now_ms + 9)
     assert until(lambda: hub.run(witness(later))) == later | {2**64 - 1: now_ms}
+
+    tier.kill("n1")
+    shutil.rmtree(tier.site.data_dir("n1"))
+    tier.start("n1")
+    until(hub.post)
+    assert until(lambda: hub.run(witness({7: now_ms}, apart_s=0.5))) == {7: now_ms}
+    assert hub.run(witness(later, apart_s=600)) == {}

@@ -7,7 +7,6 @@ from itertools import combinations
 import pytest
 
 from tests.hub.world import MQTT, START_S, STEP_S, World, lists_of, message, roster
-from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.hub.streams import Delivery
@@ -24,7 +23,7 @@ def world_of(timing=Timing(2, 2), **options):  # noqa: B008
 
 
 def is_copy_across_a_close(later, earlier, timing):
-    """Such a pair depends on its order, as an expected failure below shows."""
+    """Such a pair depends on its order, as the test of that limit shows."""
     is_across = timing.window_at(later[0]) > timing.window_at(earlier[0])
     return is_across and later[0] - earlier[0] < 0.1005 and later[1].items() & earlier[1].items()
 
@@ -81,13 +80,19 @@ def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_
     assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
 
 
-@pytest.mark.xfail(strict=True, reason="the nodes cannot take a published reading back")
-def test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first():
-    world = world_of()
-    for stamp_s in 4.03, 3.97:
-        world.publish("d0", time=START_S + stamp_s, pm25=8)
-        world.run(6)
-    assert len(world.means()) == 1
+def test_a_limit_a_copy_that_is_published_before_its_original_comes_looks_like_a_steady_fast_sensor():
+    """A relay restamps one reading, and the original is late. Or two agree, and the first is late."""
+
+    def means_of(readings):
+        world = world_of()
+        for stamp_s, value in readings:
+            world.publish("d0", time=round(START_S + stamp_s, 3), pm25=value)
+            world.run(6)
+        return world.means()
+
+    original, steady = (3.97, 8), [(3.97, 8), (4.03, 8)]
+    restamped = [(original[0] + 0.06, original[1]), original]
+    assert means_of(restamped) == means_of(reversed(steady)) == {("d0", 1): 8, ("d0", 2): 8}
 
 
 @pytest.mark.parametrize("lost", ["h1", "h2"])
@@ -267,17 +272,6 @@ def test_a_key_that_neither_a_twin_nor_the_nodes_confirm_is_refused_and_counts_o
     assert [each[0] for each in answers] == [503, 503, 202, 202] and world.means() == {("d0", 1): 5}
 
 
-@pytest.mark.xfail(strict=True, reason="a node does not catch up on the keys that its peers have witnessed")
-def test_a_key_counts_once_though_the_nodes_disks_are_replaced_in_turn_while_hubs_are_cut_apart():
-    world = world_of()
-    world.is_cut = True
-    for hub in world.hubs.values():
-        hub.post(message("d0", pm25=5), [], key=b"1")
-        world.run(4)
-        world.nodes.keys = PostKeys()
-    assert len(world.means()) == 1
-
-
 @pytest.mark.parametrize("seed", range(8))
 def test_keys_count_once_however_cuts_and_the_nodes_answers_fall_among_their_repeats(seed):
     chance, confirmed = random.Random(seed), {device: [] for device in DEVICES}
@@ -437,7 +431,7 @@ def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_
     assert "different orders" in second.notices.current()["order"]
 
 
-@pytest.mark.xfail(strict=True, reason="hubs learn that orders differ only from what both have filed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both file it before they compare")
 def test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_once():
     world = world_of()
     world.run(1.5)
@@ -448,20 +442,33 @@ def test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_o
     assert len(world.means()) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="hubs leave no will at the head of their queues")
-def test_a_short_queue_that_drops_its_oldest_while_all_hubs_are_away_is_named():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a junior takes a senior's stretch for its own")
+def test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_before_it_gets_it():
+    world = world_of()
+    first, second = world.hubs.values()
+    second.session.add("air/x", message("d1", time=world.now_s, pm25=1))
+    world.run(2)
+    second.session.add("air/x", message("d0", pm25=5))
+    world.run(1)
+    first.kill(wipe=True)
+    world.run(20)
+    assert second.uncounted or any(device == "d0" for device, _ in world.means())
+
+
+@pytest.mark.parametrize("messages", [30, 80])
+def test_a_short_queue_that_drops_its_oldest_while_all_hubs_are_away_is_named(messages):
     world = world_of()
     world.run(2)
     for hub in world.hubs.values():
         hub.kill()
         hub.session.queue = deque(hub.session.queue, maxlen=50)
-    for turn in range(80):
+    for turn in range(messages):
         world.publish("d0", pm25=turn, time=world.now_s)
         world.run(0.2)
     for hub in world.hubs.values():
         hub.start()
     world.run(8)
-    assert world.losses()
+    assert bool(world.losses()) == (messages > 50)
 
 
 def test_a_hub_is_not_safe_to_stop_while_its_twin_hears_nothing_from_the_broker():

@@ -101,7 +101,7 @@ class SimulatedHub:
         self.core, self.is_paused, self.is_proved, self.ahead_s = None, False, True, 0.0
         self.session, self.has_session = Session(world.queue_max), False
         self.tally, self.notices, self.uncounted, self.awake_s = Tally(), Notices(name), [], 0.0
-        self.cut_from = set()
+        self.is_connected, self.cut_from = False, set()
         """The twins that it does not hear."""
         self.start()
 
@@ -126,14 +126,25 @@ class SimulatedHub:
 
     def connect(self):
         session = self.session
+        if self.is_connected:
+            self._hang_up()
         session.queue.extendleft(reversed(session.in_flight))
         session.in_flight, self.tick, self.opened_s = [], Tick.before_first(self.name), self.awake_s
         self.core.streams.connected(MQTT, self.has_session, self.now)
+        if self.has_session and self.stream.ticks.latest:
+            self.stream.await_marks(self.tick.publisher, b"", self.name.encode())
         self.stream.ticks.is_subscribed, self.has_session = session.is_subscribed, True
+        self.is_connected = True
+
+    def _hang_up(self):
+        """The broker publishes its will."""
+        self.world.broadcast(self.stream.topic, self.name.encode())
+        self.is_connected = False
 
     def kill(self, wipe=False):
         if self.core:
             self.core.posting.refuse_all("killed")
+            self._hang_up()
         self.core, self.is_paused = None, False
         for other in self.world.hubs.values():
             other.calls.pop(self.name, None)

@@ -36,6 +36,7 @@ HANGUPS_MAX = 2
 """Some brokers hang up on a client that uses a topic which it may not. Then it does without that."""
 _READINGS, _TICKS, _STATES = 1, 2, 3
 """The numbers of the packets that subscribe."""
+_WILL = 65_535
 _TOPIC_RETRY_S = 60.0
 
 
@@ -122,7 +123,7 @@ class Session:
         self._address, self._asks_of_bridges = authority(*self._broker[:2]), settings.undated == "check"
         identity = f"{core.own.site} {core.own.name} {name} {self._broker.topic}"
         self._client = "vicinal" + hashlib.blake2b(identity.encode(), digest_size=8).hexdigest()
-        self._tls = None
+        self._tls, self._will = None, f"{core.own.name} has left".encode()
         if self._broker.tls:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(core.notices.tell, "certificate")
@@ -161,9 +162,13 @@ class Session:
         """None if the broker may lack this version."""
         self._tick = Tick.before_first(self._core.own.name)
         scout = await self._scout(version) if self._stream.ticks.latest else b""
-        connection, answer = await self._dial(version, self._client)
+        connection, answer = await self._dial(version, self._client, (self._stream.topic, self._will))
+        if not isinstance(answer, mqtt5.ConnAckPacket) or answer.reason_code.value:
+            connection.transport.abort()  # A broker that forbids ticks may refuse a will on their topic.
+            connection, answer = await self._dial(version, self._client)
         if isinstance(answer, mqtt5.ConnAckPacket) and not answer.reason_code.value:
-            self._stream.scout = scout if answer.session_present else b""
+            is_resumed = answer.session_present and self._stream.ticks.latest
+            self._stream.await_marks(self._tick.publisher if is_resumed else "", scout, self._will)
             self._core.streams.connected(self.name, answer.session_present, self._now())
             self._is_first &= not answer.session_present
             return connection
@@ -174,13 +179,15 @@ class Session:
         self._fail(f"refuses this hub: {answer.reason_code.name.lower().replace('_', ' ')}")
         return None
 
-    async def _dial(self, version: packets.Version5, client: str) -> tuple[_Connection, mqtt5.Packet | None]:
+    async def _dial(
+        self, version: packets.Version5, client: str, will: packets.Will = None
+    ) -> tuple[_Connection, mqtt5.Packet | None]:
         broker, factory = self._broker, partial(_Connection, version, self._wake)
         async with asyncio.timeout(packets.KEEP_ALIVE_S):
             loop = asyncio.get_running_loop()
             _, connection = await loop.create_connection(factory, broker.host, broker.port, ssl=self._tls)
             try:
-                connection.write(version.connect(client, broker.username, broker.password))
+                connection.write(version.connect(client, broker.username, broker.password, will))
                 return connection, await _next_packet(connection)
             except BaseException:
                 connection.transport.abort()
@@ -358,6 +365,8 @@ class Session:
     async def leave(self) -> None:
         """The broker must read the last acknowledgements before it sees the connection end."""
         if connection := self._connection:
+            if self._stream.ticks.latest:  # The broker sends no will after a clean end.
+                connection.write(connection.version.publish(_WILL, self._stream.topic, self._will))
             connection.write(packets.DISCONNECT)
             with suppress(TimeoutError):
                 async with asyncio.timeout(1):

@@ -106,7 +106,8 @@ class Nodes:
             proof=index.proof,
         )
         encoded, acknowledged = msgspec.Raw(msgspec.msgpack.encode(batch)), list(self._acknowledged.values())
-        receipt = await self._ask(node, Delivery(encoded, acknowledged, __version__, levels.SPOKEN), Receipt)
+        delivery = Delivery(encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported)
+        receipt = await self._ask(node, delivery, Receipt)
         if len(receipt.outcomes) != len(batch.reports):
             raise Unavailable(f"{node} gave a receipt for another batch")
         known = self._trust.revoked
@@ -119,8 +120,8 @@ class Nodes:
             self._note_stored(batch.reports[receipt.outcomes.index(Outcome.STORED)], receipt.now_s)
         return receipt
 
-    async def witness(self, node: str, proposals_ms: dict[int, int]) -> dict[int, int]:
-        return await self._ask(node, AskWitness(proposals_ms), dict[int, int])
+    async def witness(self, node: str, proposals_ms: dict[int, int], apart_s: float) -> dict[int, int]:
+        return await self._ask(node, AskWitness(proposals_ms, apart_s), dict[int, int])
 
     async def refresh(self, node: str) -> HubLists:
         """Takes up the node's lists, unless those are older. It fetches only the files that it lacks."""

@@ -16,6 +16,9 @@ QOS = mqtt5.QoS.AT_LEAST_ONCE
 TOPIC_CHARACTERS_MAX = 16_000
 _NOT_IN_TOPICS = re.compile("[\0#+]")
 _CONNACK, _PUBLISH, _SUBACK = 2, 3, 9
+_WILL_AT_QOS_1 = 0x0C
+Will = tuple[str, bytes] | None
+"""Its topic and payload."""
 _REFUSALS = (
     mqtt5.ConnAckReasonCode.SUCCESS,
     mqtt5.ConnAckReasonCode.UNSUPPORTED_PROTOCOL_VERSION,
@@ -30,11 +33,12 @@ _REFUSALS = (
 class Version5:
     name = "5"
 
-    def connect(self, client: str, username: str | None, password: str | None) -> bytes:
+    def connect(self, client: str, username: str | None, password: str | None, will: Will = None) -> bytes:
         return mqtt5.ConnectPacket(
             client,
             username=username,
             password=password.encode() if password else None,
+            will=mqtt5.Will(will[0], payload=will[1], qos=QOS) if will else None,
             keep_alive=KEEP_ALIVE_S,
             session_expiry_interval=SESSION_S,
             receive_max=IN_FLIGHT_MAX,
@@ -64,9 +68,11 @@ class Version5:
 class Version3(Version5):
     name = "3.1.1"
 
-    def connect(self, client: str, username: str | None, password: str | None) -> bytes:
+    def connect(self, client: str, username: str | None, password: str | None, will: Will = None) -> bytes:
         flags = (0x80 | 0x40 * bool(password)) if username else 0
         login = b"".join(map(_text, filter(None, (username, username and password))))
+        if will:
+            flags, login = flags | _WILL_AT_QOS_1, _text(will[0]) + len(will[1]).to_bytes(2) + will[1] + login
         return _packet(
             0x10, _text("MQTT") + bytes([4, flags]) + KEEP_ALIVE_S.to_bytes(2) + _text(client) + login
         )

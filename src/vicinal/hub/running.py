@@ -6,9 +6,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from vicinal.aio import Background, Signal
+from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings
 from vicinal.hub.broker import Session
-from vicinal.hub.clock import HubClock
+from vicinal.hub.clock import PAUSE_S, HubClock
 from vicinal.hub.core import HubCore, heading
 from vicinal.hub.filing import Now
 from vicinal.hub.log import Log
@@ -118,7 +119,10 @@ class Running:
     def _watch_standing(self) -> None:
         """Twins hang up on a hub that is revoked. It must learn that before it confirms on one disk."""
         awake_s, was_alone = self.now().awake_s, self.is_alone
-        self.is_alone = not any(each.current(awake_s) for each in self.core.twins.values())
+        states = [each.current(awake_s) for each in self.core.twins.values()]
+        self.is_alone = not any(states)
+        if all(states):
+            self._witnesses.met_s = elapsed_s() - PAUSE_S - SILENCE_S
         if self.is_alone and not was_alone:
             self._uplink.ask_all()
         self.core.posting.is_shut_out = self._uplink.is_shut_out

@@ -23,7 +23,7 @@ from vicinal.hub.log import Entry
 from vicinal.hub.order import Order
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
-from vicinal.hub.ticks import OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
+from vicinal.hub.ticks import LONG_QUEUE, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
 from vicinal.hub.twins import Twin
 
 STRETCH_READINGS_MAX = 4_000_000
@@ -36,6 +36,8 @@ DEAF_LAG_S = 1.5
 TICKLESS_S = 5.0
 """After so long without one, a broker is taken to pass on no ticks."""
 MARGIN_TICKS = 2
+QUEUE_MIN = 10
+"""No broker's limit is lower, so a shorter queue that lacks a will has not overflowed."""
 GAPS = "times a broker may have dropped messages that no hub heard"
 OTHER_ORDER = "the hubs have had its messages in different orders, so only one of them dates those at a time"
 NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
@@ -86,10 +88,27 @@ class Stream:
     """The same for its connection, and for any message."""
     waiting: tuple[float, int] = (math.inf, 0)
     """Since when readings wait in the present stretch, and how many do."""
+    publisher: str = ""
+    """That of this connection's ticks, until the first has come."""
     scout: bytes = b""
     """A mark that the broker took just before this connection, until it comes. A full queue drops it."""
+    will: bytes = b""
+    """The last connection's, until it comes. A full queue that drops its oldest messages drops that first."""
+    queued: int = 0
+    """How many messages this connection has brought."""
     unticked: dict[int, int] = field(default_factory=dict)
     """The held readings that came with no tick shortly before them, and their messages' guessed times."""
+
+    def await_marks(self, publisher: str, scout: bytes, will: bytes) -> None:
+        """For a session that is resumed. Both come before the publisher's first tick, if at all."""
+        self.publisher, self.scout, self.will, self.queued = publisher, scout, will, 0
+
+    def check_marks(self) -> None:
+        own, self.publisher = self.ticks.current, ""
+        if self.scout:
+            own.loss, own.is_adrift = OVERFLOW, True
+        elif self.will and own.is_adrift and self.queued >= QUEUE_MIN:
+            own.loss = own.loss or LONG_QUEUE
 
     def is_ticking(self, now: Now) -> bool:
         return now.awake_s < self.ticked_s + 1
@@ -155,14 +174,16 @@ class Streams:
             while stream.unticked:
                 number, guess_ms = stream.unticked.popitem()
                 self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
-            if stream.scout.startswith(f"{tick.publisher} ".encode()):
-                stream.scout, before.loss, before.is_adrift = b"", OVERFLOW, True
+            if tick.publisher == stream.publisher:
+                stream.check_marks()
             stream.ticks.hear(tick, tick_at(now.wall_s) if now.is_proved else math.inf)
             if stream.ticks.current is not before:
                 stream.waiting = math.inf, 0
             self.judge(stream, now)
         elif topic == stream.topic and payload == stream.scout:
             stream.scout = b""
+        elif topic == stream.topic and payload == stream.will:
+            stream.will = b""
         elif not is_mark(topic):
             stream.bridges.take_state(topic, payload, retained, self._stream_s(stream, now))
 
@@ -173,6 +194,7 @@ class Streams:
 
     def _take_live(self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now) -> None:
         stream.ticks.messages += len(topics)
+        stream.queued += len(topics)
         stream.ticks.current.checksum += sum(map(zlib.crc32, payloads))
         self._read(stream, topics, payloads, now, retained=False)
 

@@ -1,12 +1,14 @@
 """Asks the nodes to witness posts' keys while a twin is out of touch. See `claims`."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
 from vicinal.aio import Background, Signal
 from vicinal.core.errors import Unavailable
+from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.hub.nodes import Nodes
 from vicinal.hub.posting import Posting
 
@@ -21,6 +23,8 @@ class Witnesses:
         """`rounds` fires after each commit, and `wake` asks for one."""
         self._nodes, self._posting, self._rounds, self._wake = nodes, posting, rounds, wake
         self._tasks, self._calls = Background(), Counter[str]()
+        self.met_s = -math.inf
+        """When this hub last had the claims of all its twins, by `elapsed_s`."""
 
     async def run(self) -> None:
         async with self._tasks:
@@ -47,7 +51,7 @@ class Witnesses:
     async def _ask(self, node: str, proposals_ms: dict[int, int]) -> dict[int, int]:
         self._calls[node] += 1
         try:
-            return await self._nodes.witness(node, proposals_ms)
+            return await self._nodes.witness(node, proposals_ms, elapsed_s() - self.met_s)
         except Unavailable:
             return {}
         finally:

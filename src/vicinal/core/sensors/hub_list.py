@@ -80,6 +80,8 @@ class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
 
     proposals_ms: dict[int, Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]]
     """By the tag of each one's `Idempotency-Key`."""
+    apart_s: float
+    """How long a twin has been out of touch. A node with a younger disk may lack keys, and gives none."""
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
@@ -91,6 +93,8 @@ class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
     release: str
     levels: tuple[int, ...]
     """Those at which the hub's release can run."""
+    is_new: bool = False
+    """Whether it has never had a report stored."""
 
 
 HubRequest = AskIndex | AskChunk | AskWitness | Delivery

@@ -72,6 +72,8 @@ class HubIngest(Ingest):
 
     def _hear(self, hub: str, delivery: Delivery) -> None:
         at_s = monotonic_s()
+        if not self._hubs:
+            self._background.attempt(asyncio.to_thread(self._post_keys.begin, delivery.is_new))
         if all(at_s - heard_s > AWAY_S for heard_s, *_ in self._hubs.values()):
             for group in self._groups():
                 self._forwarder.connected(group)
@@ -93,7 +95,7 @@ class HubIngest(Ingest):
 
     async def _witness(self, request: AskWitness, reply: Reply) -> None:
         try:
-            firsts = await asyncio.to_thread(self._post_keys.first_of, request.proposals_ms)
+            firsts = await asyncio.to_thread(self._post_keys.first_of, request.proposals_ms, request.apart_s)
         except OSError as error:
             reply(HTTPStatus.SERVICE_UNAVAILABLE, f"a key cannot be kept: {error}".encode())
         else:

@@ -11,6 +11,7 @@ from functools import cached_property
 from pathlib import Path
 
 from vicinal.core.reports.post_keys import MEMORY_S, PostKeys
+from vicinal.site.files import write_atomic
 
 NAME = "post-keys-1"
 _RECORD = struct.Struct("<Qq")
@@ -20,11 +21,26 @@ _RECORD = struct.Struct("<Qq")
 class WitnessedKeys:
     def __init__(self, data_dir: Path) -> None:
         self._recent, self._older = data_dir / NAME, data_dir / f"{NAME}.older"
+        self._since = data_dir / f"{NAME}.since"
         self._lock, self._asked_s = threading.Lock(), time.monotonic()
 
-    def first_of(self, proposals_ms: dict[int, int]) -> dict[int, int]:
-        """As `PostKeys.first_of`. It blocks, and raises `OSError`."""
+    def begin(self, is_new: bool) -> None:
+        """Notes when this disk first met a hub. If that hub is new too, no key can be older."""
+        with self._lock, suppress(OSError):
+            if not self._since.exists():
+                write_atomic(self._since, b"%f" % (0 if is_new else time.time()))
+
+    def _age_s(self) -> float:
+        try:
+            return time.time() - float(self._since.read_bytes())
+        except (FileNotFoundError, ValueError):
+            return 0.0
+
+    def first_of(self, proposals_ms: dict[int, int], apart_s: float) -> dict[int, int]:
+        """As `PostKeys.first_of`, for an `AskWitness`. It blocks, and raises `OSError`."""
         with self._lock:
+            if self._age_s() <= min(apart_s, MEMORY_S):
+                return {}
             if time.monotonic() > self._asked_s + MEMORY_S:
                 vars(self).pop("_keys", None)  # All are old, and a device may use a key again.
             self._asked_s = time.monotonic()
