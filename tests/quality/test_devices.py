@@ -11,8 +11,10 @@ from tests.api.rig import DARK, START_S, Rig
 from tests.api.samples import WITHOUT_S9
 from tests.archive.past import vicinal
 from tests.quality.town import CHEAP, HYGROMETERS, SENSORS, Town
+from vicinal.client.client import Client
 from vicinal.core.timing import Timing
 from vicinal.quality.devices import Devices
+from vicinal.quality.source import opened
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -92,3 +94,20 @@ def test_a_site_gives_the_last_window_heard_across_an_edit_and_a_recut(tmp_path,
     assert heard(rows["s10", "pm25"]) == (60 * last_minute, pytest.approx(dark_from / end, abs=0.002))
     assert heard(rows["'=1+1", "noise"]) == (60 * (end - 1), 1)
     assert len(rows) == (35 if end > 80 else 36)
+
+
+def test_a_sensor_that_was_heard_lately_is_found_without_reading_its_whole_hour(tmp_path, monkeypatch):
+    rig, first, periods_s = Rig(tmp_path / "site", timing=Timing(60, 6)), START_S // 60, []
+    pages = Client.history_pages
+
+    def noted(client, scope, ids, **query):
+        periods_s.append(query["to"] - query["from"])
+        return pages(client, scope, ids, **query)
+
+    monkeypatch.setattr(Client, "history_pages", noted)
+    with rig:
+        rig.publish(range(first, first + 47))
+        rig.publish(range(first + 47, first + 50), silent=[DARK])
+        with opened(rig.site.path, 60) as source:
+            heard_s = source.devices().last_heard_s - START_S
+    assert set(heard_s) == {60 * 46, 60 * 49} and 0 < sum(periods_s) < 600

@@ -2,13 +2,14 @@
 
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client.client import Client
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.timing import HOUR_S
 from vicinal.quality.days import HOURS, Day, Network
 from vicinal.quality.drift import OWN_DAYS_MIN, WEEK, DriftCheck
@@ -25,6 +26,7 @@ UNTOLD = {
 }
 BY_WINDOW_S = 2 * HOUR_S
 """A sensor that was heard this lately has its last window looked up. Of the others, the hour will do."""
+FIRST_STEP_S = 120
 
 
 class Devices:
@@ -58,11 +60,18 @@ class Devices:
         in_newest = self.last_heard_s >= pc.min(newest["window_start"]).as_py().timestamp()
         hours_s = np.where(in_newest, np.nan, self.last_heard_s)
         for hour_s in np.unique(hours_s[hours_s >= start_s]).astype(int).tolist():
-            ids = self._network.ids.filter(hours_s == hour_s).unique().to_pylist()
-            query = {"from": hour_s, "to": min(hour_s + HOUR_S, int(end_s)), "stat": "avg"}
+            self._search_back(client, hours_s == hour_s, hour_s, min(hour_s + HOUR_S, int(end_s)))
+
+    def _search_back(self, client: Client, sought: Bools, start_s: int, end_s: int) -> None:
+        """Reads from the end, in ever longer steps, and each sensor only until it is found."""
+        step_s = FIRST_STEP_S
+        while start_s < end_s and sought.any():
+            ids, from_s = self._network.ids.filter(sought).unique().to_pylist(), max(end_s - step_s, start_s)
+            query: dict[str, Any] = {"from": from_s, "to": end_s, "stat": "avg"}
             for first in range(0, len(ids), IDS_MAX):
                 for page in client.history_pages("sensor", ids[first : first + IDS_MAX], **query):
                     self._note_heard(page)
+            sought, end_s, step_s = sought & (self.last_heard_s < from_s), from_s, 2 * step_s
 
     def _note_heard(self, results: pa.Table) -> None:
         results = results.filter(pc.field("observed") > 0)
