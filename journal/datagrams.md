@@ -121,7 +121,7 @@ Hedges then do the rescuing. Its last receipts took up to 10.6 s, against 2.3.
 
 `benchmarks/scale/datagrams.py` times the socket, cipher and framing. A quick path for the usual envelope, with the token's check and the nonce each made once, took it from
 39 to 25 µs in one pair of runs, and from 28 to 25 in another. The floor is 13. Apart, `sendto` takes 5.1 µs, `recvfrom` 1.7, and the cipher 2.5 each way, and the rest is Python.
-`recvmmsg` and `sendmmsg` might save 2, so they were not built. A new context costs 115 µs.
+`recvmmsg` and `sendmmsg` might save 2, so they were not built [until later](failover.md#cheaper-datagrams). A new context costs 115 µs.
 
 `vicinal chaos` passed with nine faults of datagrams and kills. It passed twice with a roll from ec1130d2, with half of the gateways left on that release by a script
 outside the repository. The whole simulation passed 24 ordinary seeds before the send budget, and 14 of 15 `large` ones after it. At 329ae627, seed 113 with a spare and two cells
@@ -132,10 +132,9 @@ Repeating the live tests showed that a path which was never used passed for open
 
 ## Not done
 
-- `many` and `storm` at their full size, in turn with ec1130d2. `Shape(large=True)` is not yet drawn for random seeds.
+- `Shape(large=True)` is not yet drawn for random seeds. [Failover in a large site](failover.md) has the later runs of it, and of `many`.
 - No real network or NAT, but for [the national runs](where-the-time-goes.md). The bench counts the link's bytes over TCP only.
 - In a large site, a block that strikes under 0.1% of a cell's gateways, or ones on a slow link, makes one of their windows late.
-- `ranked_selector.py` stays. It lets HTTPS finish one cell while another is read, and its loss could not be measured on four cores. Datagrams are not ranked,
-  which might save half a build.
+- `ranked_selector.py` stays. It lets HTTPS finish one cell while another is read, and sites below level 4, or with UDP blocked, still need that.
 - A forged datagram with a Sender ID that was seen on the wire costs a node about 50 µs. A flood would push gateways to HTTPS.
 - The simulation and the chaos proxies send no ICMP, so to datagrams a dead node looks paused there. Linux limits ICMP too, except on loopback.

@@ -53,10 +53,58 @@ Gateways send within 0.4 s of the close, so their spread is not the limit. Five 
 
 | Cause | Change |
 |---|---|
-| The hedge was three times the mean wait of the last 40 to 80 s, which a cold start held at its limit | It is 1.25 times the wait of the last close's last receipts. A first copy leaves no later than those |
+| The hedge was three times the mean wait of the last 40 to 80 s, which a cold start held at its limit | It is 1.75 times the wait of the last close's last receipts, up to 5 s. No copy leaves before those are due |
 | The standby's context was made after two minutes on average, so half of a failover needed a challenge | After 30 s |
 | A peer whose heartbeat took 0.25 s lost its turn, so replicas outbid each other in most windows | A large site allows a fifth of `patience_s` |
-| A replica took itself for slow by the noise in its timings, and one node then built seven cells of nine | The margin grows with `patience_s` |
-| Revisions, backlog and learning began 3 s after a close, while live blocks were still being built | They wait for up to 7 s |
+| A replica took itself for slow by the noise in its timings, and one node then built seven cells of nine | The margin grows with `patience_s`, and is larger if one peer would get all the work |
+| Revisions, backlog and learning began 3 s after a close, while live blocks were still being built | They wait for up to 6 s |
+| All of a node's cells were gathered at the same moment, so no build overlapped with intake | A long queue of datagrams is read a cell at a time |
 
-These were not timed apart.
+Only the last was timed alone. It was turned on and off in alternate windows of a national run's lead-in, and the median block was chosen at 2.8 s against 3.1.
+
+A second run on that machine **failed**, with a median of 10.7 s, a worst of 21.4 s and 15% unheard. Its gateways began 85 s late, probably because of the machine's disk, so it ran into its own cold start.
+That was not traced, and `many` was not run again there.
+
+## Cheaper datagrams
+
+`benchmarks/scale/datagrams.py`, medians of three on a noisy virtual machine:
+
+| | µs a report |
+|---|---|
+| Without the extension | 33.9 |
+| `recvmmsg` and `sendmmsg` | 28.6 |
+| And AES-CCM in C, with busy sockets looked at every 4 ms | 24.8 |
+
+Steady intake was 80.6 µs with only the first, on busy cores. The target is 71.
+
+At 800 gateways, both transports then ran side by side on the borrowed machine, once. Intake took 1.26 core-s a window with datagrams and 1.24 with HTTPS. The median waits were 0.41 and 0.38 s, and the worst 0.60 and 1.54.
+So the extra CPU is gone within that run's noise, and the wait is still not shown to be as short.
+
+## What five groups added
+
+[The first national run](where-the-time-goes.md#five-groups-again) with these changes was worse than the one before them. One group had shown none of this.
+
+| Cause | Change |
+|---|---|
+| Hedges and copies left after at most 3 s, when slow machines' receipts took longer. So each report came 2.1 times | The limit is 5 s, and the slack 1.75 where it was 1.25. It came 1.05 times |
+| `sendmmsg` overran the interface's queue, which dropped 1.5% of a node's packets unseen | Receipts are paced, at 40,000 a second. None were dropped |
+| Gateways' background calls came while the node was still gathering | They keep clear of the told hedge |
+| Three replicas outbid each other for 20 s, since a vote outlasted any backoff. This fits the earlier vote of 22 s, whose own log is gone | A later replica leaves an earlier one alone. In the protocol's simulation the worst vote fell from 6.0 s to 2.3 |
+| A second replica repeated a build that took over a second | Its turn comes after half of `patience_s` |
+| Drafts were built while a third of the gateways were still failing over, and thrown away | None is begun then |
+| Four revisions of a cell at once kept slow machines from catching up | One at a time, while the site is short of time |
+
+## The simulation's seeds
+
+Of the five that were reported, three failed again at the start of this work, and all five pass. Of about 31 fresh ones, three failed.
+
+| Seed | Cause | State |
+|---|---|---|
+| 740107 | Above | Mended |
+| 741013 | After a silence of all gateways, the node expected only those that had already come back | It expects all while each window brings back over 2% more |
+| 742004 | UDP was blocked just after gateways had lost their spare connections, and a large site opens those slowly | **Not mended.** It is in [the known issues](../docs/known-issues.md#delays-and-refusals) |
+
+So `large` is still not drawn for random seeds.
+
+`vicinal chaos`, seed 9301, passed 13 faults through an upgrade from ec1130d2, with half of the gateways left on that release. The script that mixes them is still outside the repository.
+Nobody but their author has read `ccm.c` and `datagrams.c`.

@@ -103,6 +103,5 @@ No line is over 6%, and the dearest are first touches of a gateway's objects. Th
 1. **Fixed costs.** With 12,000 gateways spread over two seconds, a report costs about 200 µs, since each cell then syncs and sends some twenty small packs for each replica. A saturated node
    already makes them larger. One pack for all of a node's cells would need one file for them.
 2. **C for the usual datagram,** from `recvmmsg` to the pack: perhaps 25 µs. It would parse untrusted bytes in the main process, and repeat the checks.
-3. **Looking at the datagram sockets every 5 ms** in place of waking for each: 215 and 220 µs became 198 and 207 in that spread-out trial. It was left out while the server's conduct under overload was being changed.
-   It is `experiments/scanner/gather.patch`.
+3. **Looking at the datagram sockets every 5 ms** in place of waking for each: 215 and 220 µs became 198 and 207 in that spread-out trial. The server [now does so](failover.md#cheaper-datagrams), every 4 ms.
 4. Empty batches, backlog and hubs' batches take the old path, at about 20 µs each on one node.

@@ -91,9 +91,9 @@ With a zone lost, a third of the machines are idle by force, and the nodes in al
 
 **The last cells.** Before any fault they fell behind while building in five windows of ten, mostly in the cells with thousands of dead gateways, and while gathering in four.
 With the zone lost it was gathering in four of six, always on one node, which was 10% idle. The worst windows of all were of one group of nodes, and lost 13 and 22 s between being built and being chosen.
-The 31 s window closed as the zone was killed. Why its vote took so long is not traced.
+The 31 s window closed as the zone was killed. Its vote was probably [a duel of ballots](failover.md#what-five-groups-added).
 
-**What stands in the way.**
+**What stood in the way.**
 
 - The main process takes 4.2 core-seconds a window here, or 250 µs for each report that it takes, against 78 µs on loopback with no workers or readers. It has one thread, so gathering cannot be
   quicker than that. The difference has not been profiled on these machines: the profiler's output was lost with the run that collapsed.
@@ -106,8 +106,24 @@ The 31 s window closed as the zone was killed. Why its vote took so long is not 
 **The question.** Why does the main process take three times as long for a report on these machines as on loopback, and what does the wait consist of at
 50,000 gateways? Six shared cores cannot carry that load. The smallest cluster that can has three 2-core nodes 20 ms apart, six machines of gateways and one observer.
 
-`many` itself needs 32 cores, which this machine could not spare. So one borrowed machine ran it with each window's phases logged, to show what its wait consists of.
+`py-spy` sampled one node through one run, in which the median wait was 5.4 s, the worst 9.1 s, and 0.76% were unheard.
 
-**The next question** needs the full size again: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?
-That run failed, for reasons that only showed with five groups on uneven machines. So the same cluster must say whether their cures work.
-The second lost nothing, but was slow as a zone failed and as it returned. A third must say what the last two changes, made for those moments, are worth.
+| Seconds a window, of the node's 7.5 | | Change |
+|---|---|---|
+| The event loop, and waiting for a core | 1.25 | |
+| The stores' threads | 1.1 | |
+| Making and decoding a status of every gateway, which reads consulted | 0.62 in the main process, 0.46 in the reader | Reads get a brief one |
+| Sending, which here runs the tunnel's work too | 0.76 | `sendmmsg` |
+| Noting who was heard | 0.62 | |
+| Receiving | 0.29 | `recvmmsg` |
+
+The rest of the reader's time was mostly TLS, for the observer's 24 MB. So no one thing makes the factor of three: system calls are dearer here, and two cores are shared by five processes and the tunnel.
+A second run, at about d3de42da, had 0.033% unheard. But 30% of its time was stolen, its waits were 5.5 and 12.1 s, and 9% of reads failed. Machines differ too much for one run to time one change.
+
+`many` itself needs 32 cores, which this machine could not spare. So one borrowed machine ran it with each window's phases logged, to show [what its wait consists of](failover.md).
+
+## Five groups again
+
+**The question** needs the full size: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?
+The first run failed, for [reasons](failover.md#what-five-groups-added) that only showed with five groups on uneven machines. So the same cluster had to say whether their cures work.
+The second lost nothing, but was slow as a zone failed and as it returned. A third had to say what the last two changes, made for those moments, are worth.
