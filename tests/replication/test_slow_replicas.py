@@ -18,7 +18,7 @@ GATEWAYS = [f"g{number}" for number in range(12)]
 class City:
     """Gateways that all report each window, and each window's first block: its wait and its gateways."""
 
-    hedge_s = 0.3
+    hedge_s, held_up_s = 0.3, 1.2
 
     def __init__(self, world):
         self.world, self.first, judged = world, {}, world.judge.commit
@@ -42,7 +42,7 @@ class City:
 
     async def _send(self, hosts, name, report):
         if self.held_up.get(report.window) == name:
-            await asyncio.sleep(1.2)
+            await asyncio.sleep(self.held_up_s)
         await deliver(self.world, hosts, name, report, self.own_hedges_s.get(name, self.hedge_s))
 
     async def watch(self, seconds):
@@ -138,6 +138,22 @@ def test_in_a_large_site_the_last_gateway_of_a_paused_replica_is_waited_for(seed
     async def story(city, *hosts):
         city.own_hedges_s, hosts[seed].frozen_until_s = {GATEWAYS[seed]: 2.9}, monotonic_s() + 60
         assert (await city.watch(2))[1] == len(GATEWAYS)
+
+    monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_large_site_waits_for_the_gateway_of_a_replica_that_missed_the_close_and_is_back(seed, monkeypatch):
+    async def story(city, *hosts):
+        window = TIMING.window_at(true_s()) + 1
+        city.held_up, city.held_up_s = {window: GATEWAYS[seed]}, 2.9
+        await asyncio.sleep(TIMING.close_s(window) - true_s() - 0.3)
+        await hosts[seed].stop()
+        await asyncio.sleep(0.4)
+        hosts[seed].boot()
+        await asyncio.sleep(15)
+        assert city.first[window][1] == len(GATEWAYS)
 
     monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
     after_a_calm_start(story, seed)

@@ -189,7 +189,7 @@ class Gatherer:
         was_away_alone = window - 2 not in self.arrivals.concluded and any(
             peer.taking_s > since_s for peer in self._peers.heard().values()
         )
-        return self._intake.patience_s() > HEDGE_S_MIN and not was_away_alone
+        return self._is_large() and not was_away_alone
 
     def end(self, window: int) -> None:
         """Called when the window is no longer live."""
@@ -347,8 +347,7 @@ class Gatherer:
 
     def _lull_s(self, window: int) -> float:
         """The age from which a draft is likely to stand. One that lacks a dead node's gateways is slow."""
-        is_large = self._intake.patience_s() > HEDGE_S_MIN
-        if self._intake.crowded() or (is_large and self._stranded(window)):
+        if self._intake.crowded() or (self._is_large() and self._stranded(window)):
             return self._due_s(window)
         return min(max(self.arrivals.lull_s(window), self._moving_until_s(window)), self._due_s(window))
 
@@ -373,11 +372,19 @@ class Gatherer:
         return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()
 
     def _stranded(self, window: int) -> dict[str, int]:
-        """How many of the missing gateways last came through each replica that is now in trouble, if any."""
+        """How many of the missing gateways last came through each replica that is in trouble, if any.
+
+        A large site's gateways hedge so late that a replica which missed the close may be back before that.
+        """
         missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
-        return {
-            name: count for name in paths.keys() - self._healthy() if (count := len(missing & paths[name]))
-        }
+        away = paths.keys() - self._healthy()
+        if self._is_large():
+            age_s = self.age_s(window)
+            away |= {name for name, peer in self._peers.heard().items() if peer.taking_s < age_s}
+        return {name: count for name in away & paths.keys() if (count := len(missing & paths[name]))}
+
+    def _is_large(self) -> bool:
+        return self._intake.patience_s() > HEDGE_S_MIN
 
     def _troubled(self, window: int) -> set[str]:
         """The replicas that were out of action shortly before the window closed, or since."""
