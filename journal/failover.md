@@ -96,11 +96,12 @@ So the extra CPU is gone within that run's noise, and the wait is still not show
 
 ## The simulation's seeds
 
-Of the five that were reported, three failed again at the start of this work, and all five pass. Of about 31 fresh ones, three failed.
+Of the five that were reported, three failed again at the start of this work, and all five pass. Of about 38 fresh ones, three failed.
 
 | Seed | Cause | State |
 |---|---|---|
 | 740107 | Above | Mended |
+| 740101, which had passed four times and failed at 8c0429d9 | A gateway's first two replicas were down at the close. One was back 1.4 s later, so nobody seemed stranded | A peer that missed the close strands its gateways too |
 | 741013 | After a silence of all gateways, the node expected only those that had already come back | It expects all while each window brings back over 2% more |
 | 742004 | UDP was blocked just after gateways had lost their spare connections, and a large site opens those slowly | **Not mended.** It is in [the known issues](../docs/known-issues.md#delays-and-refusals) |
 

@@ -127,3 +127,46 @@ A second run, at about d3de42da, had 0.033% unheard. But 30% of its time was sto
 **The question** needs the full size: with [those changes](failover.md), do five groups meet the target, and is anything lost once the backlog has drained?
 The first run failed, for [reasons](failover.md#what-five-groups-added) that only showed with five groups on uneven machines. So the same cluster had to say whether their cures work.
 The second lost nothing, but was slow as a zone failed and as it returned. A third had to say what the last two changes, made for those moments, are worth.
+
+**The third broke no promise, and missed only the worst wait.** Each column is one run on fresh machines. The third's lost 3% of their time to their hosts and 04f288dd's 8%, so some of the gain is luck.
+
+| | 04f288dd | [First](runs/national-hedges-too-soon.json) | [Second](runs/national-second.json) | [Third](runs/national-third.json), 8c0429d9 | Target |
+|---|---|---|---|---|---|
+| Median wait | 5.5 s | 7.9 s | 4.4 s | 3.6 s, or 1.8 times the limit | |
+| Worst wait | 31.0 s | 51.0 s | 21.4 s | **9.9 s** | 8 s |
+| Cells' windows later than 15 s, of 1,350 | 37 | 268 | 13 | None | None |
+| Live sensors first published unheard | 0.74% | 3.05% | 0.36% | 0.002% | 0.1% |
+| Results that were `overloaded` | | 2,966,000 | 1,027,000 | 244,000 | |
+| A district's read: median, 99th percentile, failed | 0.11 s, 10.0 s, 1.7% | 0.22 s, 10.8 s, 14% | 0.06 s, 1.0 s, none | 0.05 s, 0.8 s, none | |
+| Results that lacked on-time readings at the end | Not drained | 1,001,450, not drained | None | None | None |
+| Between zones, MB a window | 265 | 264 | | 223 | |
+
+The second's record has only one node's CPU and bytes, as the others were not fetched. It also had 108 reads of a stale newest value. In the third, one window's last receipt took 37 s, while the zone was away. That is not traced.
+
+| The third: seconds after the close, in the median window before any fault | Half of the cells | 90% | Last | Worst window | Last, in the storm | With a zone lost | As it returns |
+|---|---|---|---|---|---|---|---|
+| Reports gathered | 1.84 | 2.25 | 2.49 | 4.96 | 4.76 | 6.22 | 5.58 |
+| Block built | 2.21 | 2.93 | 3.43 | 6.38 | 6.12 | 7.50 | 6.50 |
+| Chosen by Paxos | 2.33 | 2.98 | 3.75 | 6.86 | 6.16 | 7.99 | 6.79 |
+| Read whole | 2.53 | 3.10 | 3.93 | 7.09 | 6.40 | 8.24 | 7.28 |
+
+| Share of the nodes' time, until 90% were read | Main | Front ends | Workers | Reads | Tunnel and others | Softirq | Stolen | Waiting for disk | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Before any fault | 27% | 0% | 11% | 7% | 15% | 3% | 3% | 0% | 33% |
+| With a zone lost, when a third are idle by force | 18% | 0% | 14% | 6% | 13% | 3% | 3% | 0% | 42% |
+| As it returns | 25% | 0% | 14% | 15% | 16% | 3% | 5% | 0% | 21% |
+
+Over whole calm windows the main process took 2.8 core-seconds, or 170 µs a report where it had been 250. Reads took 1.2 where they had taken 1.8.
+
+**The last cells.** Nine windows of 30 were over 8 s, all between the zone's death and three windows after its return. With the zone lost, the last cell fell behind while gathering in five windows of seven,
+four times on one node, which was 13% idle. Before any fault it fell behind while building in six of ten.
+
+**What stands in the way,** largest first.
+
+1. One thread takes a node's reports, and a lost zone makes those 25,000. On the slowest machine that is 6 s. C for the usual datagram, or a second intake process, is the next step. [The packs' journal](packs.md#what-stands-in-the-way) has the costs.
+2. A cell with thousands of dead gateways takes 1 to 2 s to build, and a lost zone leaves each node four or five cells.
+3. Under faults there were 52 to 65 builds a window for 45 cells, so up to a third are repeats.
+4. As the zone returned, reads' processes took twice their share. That is not profiled.
+5. Nothing was done about the bytes between zones.
+
+Nine nodes, and ten million sensors, were not tried. One change came after the third run, for [a replica that restarts across a close](failover.md#the-simulations-seeds).
