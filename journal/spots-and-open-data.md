@@ -52,7 +52,7 @@ A stamp is struck out before its files change. Otherwise a kill, and then a rest
 **The corrected air** is worked out again from 180 days at each run. Keeping the fit's state would be quicker, but is one more thing to be stale.
 A retired sensor's rewritten hours get `retired`, as the fit goes by today's list.
 
-**The European bands** are the EEA's revised ones, from the model's memory. No source could be opened to check them.
+**The European bands** are the EEA's revised ones, of 2024. They were written from the model's memory, and then found to agree with the table in open-meteo's pull request 2045, which cites ETC HE Report 2024/17.
 
 **pandas is not in the test environment,** since Arrow imports it wherever it finds it, which would slow every process and hide a dependence on it. It was tried by hand.
 
