@@ -22,9 +22,9 @@ from vicinal.admin.exchange import (
     check_one_chain,
     fetch,
     fetch_floors,
+    lacking_floor,
     refuse_archived_change,
     refuse_lost_change,
-    require_floors,
     title,
 )
 from vicinal.admin.imposing import propose_or_impose
@@ -129,12 +129,14 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> Configurati
     else:
         await interrupted.await_outcome(client, list(acceptors), say)
         _require_registrars(site, acceptors)
-        if not request.is_urgent():
-            require_floors(site, news)
     if not request.is_urgent() and (number := await confirmation.confirm(client, list(acceptors))):
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
         await moves.follow(client, request, say)
+    if not request.is_urgent() and (lack := await lacking_floor(client, news, say)):
+        if change is None:
+            raise Unavailable(lack)
+        say(f"Note that {lack}.")
     return made
 
 

@@ -114,17 +114,21 @@ async def fetch_floors(
     return acceptors
 
 
-def require_floors(site: Site, news: dict[str, News]) -> None:
-    """Raises while restored nodes have yet to make that edit, lest the folder be taken to have it."""
+async def lacking_floor(client: AdminClient, news: dict[str, News], say: Say) -> str:
+    """What to do while restored nodes have yet to make that edit. It fetches one that they have just made."""
+    site = client.site
+    if any(each.configuration > site.newest.number for each in news.values()):
+        await catch_up(client, say, list(news))
     if any(each.awaits_change or each.lacking for each in news.values()):
-        return  # `status` asks for another `apply`, which will fetch it.
-    if cells := floors.awaiting(site, {name: each.lost_before for name, each in news.items()}):
-        silent = sorted({name for cell in cells for name in site.cell(cell).replicas}.difference(news))
-        until = f"{' and '.join(silent)} can answer" if silent else "they have caught up"
-        raise Unavailable(
-            "the nodes go on, but have yet to raise earlier results' versions in an edit that this folder "
-            f"needs; run this command again once {until}"
-        )
+        return ""  # `status` asks for another `apply`, which will fetch it.
+    if not (cells := floors.awaiting(site, {name: each.lost_before for name, each in news.items()})):
+        return ""
+    silent = sorted({name for cell in cells for name in site.cell(cell).replicas}.difference(news))
+    until = f"{' and '.join(silent)} can answer" if silent else "they have caught up"
+    return (
+        "the nodes go on, but have yet to raise earlier results' versions in an edit that this folder "
+        f"needs; run this command again once {until}"
+    )
 
 
 async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[str, News]:
