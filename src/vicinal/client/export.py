@@ -412,15 +412,17 @@ def _places(table: pa.Table, scope: str, indexes: list[Index]) -> Ints:
     """Each row's first owner among those of the indexes, end to end, or -1. A sensor is an id and a kind."""
     known = pa.concat_arrays([index.id_arrays[scope] for index in indexes])
     ids, kinds = (table[name].combine_chunks() for name in ("id", "kind"))
+    in_page = np.flatnonzero(pc.is_in(known, ids.dictionary).to_numpy(zero_copy_only=False))
+    known, numbers = known.take(in_page), np.append(in_page, -1)  # Hashing a whole list is slow.
     keys = pc.index_in(ids.dictionary, known).take(ids.indices).fill_null(-1).to_numpy().astype(np.int64)
     if scope != "sensor":
-        return np.asarray(keys)
+        return np.asarray(numbers[keys])
     codes = {spec.name: spec.code for index in indexes for spec in index.layout.kinds}
     code = np.array([codes.get(name, LEQ) for name in kinds.dictionary.to_pylist()], np.int64)
     owners = pc.index_in(known, known).to_numpy().astype(np.int64) * CODES
-    owners += np.concatenate([index.layout.city.kind for index in indexes])
+    owners += np.concatenate([index.layout.city.kind for index in indexes])[in_page]
     places = pc.index_in(pa.array(keys * CODES + code[kinds.indices.to_numpy()]), pa.array(owners))
-    return np.asarray(places.fill_null(-1).to_numpy())
+    return np.asarray(numbers[places.fill_null(-1).to_numpy()])
 
 
 def write_csv(tables: Iterable[pa.Table], path: Path) -> int:
