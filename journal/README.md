@@ -155,7 +155,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Sensor lists that are never read whole](sensor-lists.md)
 - [One worker for each core](workers.md)
 - [What a worker spends outside the estimator](worker-cost.md)
-- [What is left to do for workers, memory and loading](workers-left.md)
+- [Memory, a third replica with no model, and what is left for workers and reads](workers-left.md)
 - [Halving the estimator's cost, and sharing its learning](estimator-cost.md)
 - [The estimator at a million sensors](estimator-million.md)
 - [A wide outage on many nodes](wide-outage.md)
