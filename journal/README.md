@@ -87,6 +87,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [One search for what could be hiding](estimator-search.md)
 - [Bounds where little is known](bounds-where-little-is-known.md)
 - [How fast and how sharp the stated source is](stated-source.md)
+- [Covering all that 0.4.0.dev2 stated](released-event.md)
 - [The estimator's CPU while gateways flap](estimator-flapping.md)
 - [Bounds in a national network](national-bounds.md)
 - [Learned pairs for small networks](estimator-pairs.md)

@@ -1,5 +1,7 @@
 # How fast and how sharp the stated source is
 
+[The first decision here was reversed](released-event.md), as was that on verdicts.
+
 Two tests were expected to fail: a source that is whole in a silence's first window, and one with a flat top. Each had to be covered, or lie outside what 0.4.0.dev2 promised.
 Scores are on saved inputs from seeds 21000000 on, at 0.95, as districts and then sensors.
 

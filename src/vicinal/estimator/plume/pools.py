@@ -1,7 +1,7 @@
 """Room in a small outage for a *pool*: a source with a flat top, which ends in a step before any live sensor.
 
 It adds its whole peak to the silent sensors within the kind's width of its middle. A larger outage has no
-such room, since that would widen bounds by a fifth or more. `journal/stated-source.md` has the prices.
+such room, since that would widen bounds by a fifth or more. `journal/released-event.md` has the prices.
 """
 
 import numpy as np
