@@ -39,10 +39,15 @@ It can: the bound must hold at nearly all of a run's places together, and the ve
 
 | At 0.95, the verdict has room for | Under 19 sensors | 19 to 38 | From 39 |
 |---|---|---|---|
-| A hot spot that no sensor shows | Yes | Only if one shows another | No |
+| A hot spot that no sensor shows | Yes | No | No |
 | The hottest that one shows | Yes | Yes | No, but for places near it |
 
 That chance is over the draw of the sensors' spots. In a town where one spot in twelve is hot and by chance no sensor shows it, those places are wrongly `under`, as in the release.
+
+**The first form of this sent false all-clears,** which a second model found. It passed over the hottest sensor even beside the place, where the rank argument is void, and it called an ending `cleared` once the verdict was `under` at 0.95.
+In 20 towns with smoke that lingered at the place, it cleared 17 alerts, where the release cleared 2. Now a place's 12 nearest sensors are never passed over, and `cleared` needs the same argument at 0.99, in every window of `clear_s`.
+Of 20 like towns it clears 1, and the release 2. In that one, the smoke is 29 m wide and adds 10 µg/m³ to one sensor.
+A chance of exactly 1% takes 99 sensors, and the release's tests expect all-clears among 96 and 98. So 1.5% is allowed: under 66 sensors, or 133 with one that reads high, alerts end as `withdrawn`.
 
 An older flaw showed on the way. To end an alert, the newest window's room for hot spots was taken off the whole average's bound. That room can leap, here from 10 to 538 µg/m³, and an alert was withdrawn while its average was still over.
 What is taken off must now leave that window's other errors.
@@ -58,7 +63,8 @@ The failure that [could not be reproduced](stated-source.md#sensors-that-were-ne
 | Room of the kind's margin in such an area | 0 of 60 | 2 of 60. In one, 104 sensors held 62% at 0.95 |
 | **Unknown in such an area** | 0 of 60 | 24 of 60, mostly at confidences under 0.95. They are the 1 to 68 sensors that are left at its edge, or in clumps too small to tell from chance |
 
-No room is enough for every valley, and a bound of 25 °C is of no use, so they are unknown. In the 120 runs with hills or heavy tails and no such area, the never heard held by themselves under both rules.
+Both rules kept the promise. But no room is enough for every valley, and a bound of 25 °C is of no use, so they are unknown. That goes for every kind, since a valley also holds its own smoke.
+A district with over a tenth of its sensors there is unknown until they are heard, and so has no verdict. In the 120 runs with hills or heavy tails and no such area, the never heard held by themselves under both rules.
 In the first windows of a slow network, sensors that are yet to be heard can pass for an area: that made 3% of one saved run's estimates unknown, and next to none in nine others.
 What is left has no cure, and a twin test: scattered sensors that were never heard, and read unlike nearly all that were.
 

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from itertools import pairwise
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, we
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
+from vicinal.estimator.plume import pools
 
 NOW = 30
 ROUNDING = 0.75
@@ -44,13 +46,8 @@ def test_hiding_more_of_some_sensors_past_never_narrows_their_bounds(seed, kind,
         assert (less_known >= ROUNDING * more_known).all()
 
 
-@settings(max_examples=8, derandomize=True, deadline=None)
-@given(st.integers(0, 999), st.sampled_from([Kind.PM25, Kind.TEMPERATURE]))
-def test_hiding_more_neighbours_never_narrows_a_districts_bound(seed, kind):
-    """A sensor's room for a source does shrink, since one source touches less of a larger outage.
-
-    So does a district's, once, where the outage grows too large to have room for a pool.
-    """
+def district_ladder(seed, kind):
+    """One district's reach, as the outage around it grows from one sensor to 16 gateways."""
     layout = town(6, 8, seed, kind)
     values, first, ladder = 20 + 0.05 * weather(layout, NOW + 1, seed), hole(layout, 1), []
     for dark in first & (first.cumsum() == 1), first, *(hole(layout, each) for each in (3, 8, 12, 13, 16)):
@@ -58,8 +55,27 @@ def test_hiding_more_neighbours_never_narrows_a_districts_bound(seed, kind):
         found = estimator.estimate(NOW, seen(values[NOW], dark))
         district = [each.total for each in found.holes].index(layout.row_total[first.argmax()])
         ladder.append(reaches(found)[len(found.rows) + district])
+    return ladder
+
+
+@settings(max_examples=8, derandomize=True, deadline=None)
+@given(st.integers(0, 999), st.sampled_from([Kind.PM25, Kind.TEMPERATURE]))
+def test_hiding_more_neighbours_never_narrows_a_districts_bound(seed, kind):
+    """A sensor's room for a source does shrink, since one source touches less of a larger outage.
+
+    So does a district's, once, where the outage grows too large to have room for a pool.
+    """
+    ladder = district_ladder(seed, kind)
     for rungs in ladder[:3], ladder[:1] + ladder[3:]:
         assert (np.array(rungs) >= ROUNDING * np.maximum.accumulate(rungs)).all()
+
+
+@settings(max_examples=8, derandomize=True, deadline=None)
+@given(st.integers(0, 999), st.sampled_from([Kind.PM25, Kind.TEMPERATURE]))
+def test_with_no_room_for_pools_it_never_narrows_at_all(seed, kind):
+    with patch.object(pools, "TARGETS_MAX", 0):
+        ladder = district_ladder(seed, kind)
+    assert (np.array(ladder) >= ROUNDING * np.maximum.accumulate(ladder)).all()
 
 
 def test_a_window_that_is_estimated_after_its_outage_has_ended_has_the_room_of_its_own_time():

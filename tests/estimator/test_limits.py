@@ -24,10 +24,11 @@ def shower(cooling_c):
 
 
 def pool(peak, gateways=7):
-    """It covers the dead gateways' sensors, and ends in a step that nothing on the outage's rim shows."""
+    """It has the stated width, at the outage's edge. It ends in a step that nothing on the rim shows."""
     town = Town(np.random.default_rng(0), "pm25", 7, 8, QUICK, 60)
-    dark = town.patch(gateways)
-    town.truth[dark] += peak * (town.time_s >= DARK_S)
+    away_m = np.hypot(*(town.xy_m - town.xy_m[town.gateway == 0].mean(axis=0) - (290, 0)).T)
+    dark = np.isin(town.gateway, np.arange(gateways) + 7)
+    town.truth[dark & (away_m < 160)] += peak * (town.time_s >= DARK_S)
     town.silence(dark, DARK_S)
     return town
 

@@ -49,31 +49,54 @@ def test_a_places_alert_clears_in_a_network_too_small_to_rule_out_hot_spots():
     assert [step.event for step in alert.steps[-2:]] == [Event.OPENED, Event.CLEARED]
 
 
-def endings(layout, offsets):
-    """The last step of each alert at a place, and the last verdict at the school."""
-    published = replayed(layout, 500, offsets)
+def endings(published):
+    """The last step of each alert at the school, and its last verdict."""
     states = [decode(codec.decode_summary(each.summary).alerts) for each in published]
     records = (link.record for state in states for link in state.records if link.record.terms.place)
     verdicts = Verdicts(states[-1], states[-1].index, None)
     [series] = (at for at, (terms, _) in enumerate(verdicts.keys) if terms.place == "school:1")
-    return [each.steps[-1].event for each in records if each.opening], verdicts.verdict(series)
+    ours = (each for each in records if each.opening and each.terms.place == "school:1")
+    return [each.steps[-1].event for each in ours], verdicts.verdict(series)
 
 
-@pytest.mark.parametrize(("side", "too_high"), [(6, 0), (7, 55), (7, 80), (11, 55), (14, 55)])
-def test_a_place_in_a_small_network_gets_its_all_clear_though_a_far_sensor_reads_high(side, too_high):
+@pytest.mark.parametrize(
+    ("side", "too_high", "ending"),
+    [
+        (6, 0, Event.WITHDRAWN),
+        (7, 55, Event.WITHDRAWN),
+        (11, 80, Event.WITHDRAWN),
+        (11, 0, Event.CLEARED),
+        (15, 55, Event.CLEARED),
+    ],
+)
+def test_a_far_sensor_that_reads_high_keeps_no_alert_open_and_only_many_sensors_clear_it(
+    side, too_high, ending
+):
     layout = town(side, 1, kind=Kind.PM25, block_m=900 // side)
-    furthest = (layout.city.lat - layout.city.lon).argmax()
-    assert endings(layout, too_high * (np.arange(layout.owned) == furthest)) == (
-        [Event.CLEARED],
-        Verdict.UNDER,
-    )
+    offsets = too_high * (np.arange(layout.owned) == (layout.city.lat - layout.city.lon).argmax())
+    assert endings(replayed(layout, 500, offsets)) == ([ending], Verdict.UNDER)
+
+
+@pytest.mark.parametrize(
+    ("side", "block_m", "shown"), [(7, 400, 16), (7, 400, 20), (11, 200, 20), (15, 150, 20)]
+)
+def test_an_alert_stays_open_while_smoke_lingers_at_the_place_and_its_nearest_sensor_shows_a_part(
+    side, block_m, shown
+):
+    layout, time_s = town(side, 1, kind=Kind.PM25, block_m=block_m), np.arange(600)
+    away_m = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]) * METRES_PER_DEGREE
+    lingering = 60 * (shown / 60) ** (away_m / away_m.min()) ** 2
+    air = 10 + np.outer(lingering, time_s >= 40) + 60 * ((time_s >= 60) & (time_s < 200))
+    air += np.random.default_rng(0).normal(size=air.shape)
+    source, places = Memory(layout.city, air.astype(np.float32), []), located(PLACES, layout.city)
+    assert endings(Replay(source, TIMING, rules=RULES, places=places)) == ([], Verdict.UNDECIDED)
 
 
 @pytest.mark.parametrize("too_high", [55, 80])
 def test_a_place_gets_no_all_clear_while_its_nearest_sensor_reads_high(too_high):
     layout = town(7, 1, kind=Kind.PM25, block_m=900 // 7)
     nearest = np.hypot(layout.city.lat - DEGREES[0], layout.city.lon - DEGREES[0]).argmin()
-    ended, verdict = endings(layout, too_high * (np.arange(layout.owned) == nearest))
+    ended, verdict = endings(replayed(layout, 500, too_high * (np.arange(layout.owned) == nearest)))
     assert Event.CLEARED not in ended and verdict != Verdict.UNDER
 
 

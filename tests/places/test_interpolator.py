@@ -143,11 +143,11 @@ def test_a_verdict_passes_over_one_warm_sensor_of_forty_but_not_over_two():
 
 @pytest.mark.parametrize("sensors", [12, 20, 40, 100])
 def test_a_spot_is_hotter_than_its_verdict_allows_no_more_often_than_the_confidence_says(sensors):
-    """Each share of hot spots is about the worst for some size of network. The others agree closely."""
+    """Hot spots are more common than the misses that it allows. The other spots agree closely."""
     whole, random = town(kind=Kind.PM25), np.random.default_rng(sensors)
     layout = Layout(whole.city.take(np.arange(sensors) * whole.owned // sensors), sensors)
     interpolator, spots_m = Interpolator(layout), random.uniform(500, 2500, (50, 2))
-    for share in 0.02, 0.04, 0.08:
+    for share in 0.06, 0.09, 0.15:
         over = []
         for _ in range(40):
             air = random.normal(15, 0.5, sensors + 50) + 50 * (random.random(sensors + 50) < share)

@@ -72,7 +72,7 @@ class Mark(IntFlag):
     LACKING = 8
     """The district has lately given the rule too little to go on."""
     CALM = 16
-    """A place that would be `CLEAR` but for a hot spot that no sensor shows. It ends an alert, unvouched."""
+    """A place that would be `CLEAR` but for its `Watched.unshown`. It ends an alert, unvouched."""
     SIMULATED = 32
     """Judged on made-up readings."""
     GAPPED = 64

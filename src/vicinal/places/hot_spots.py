@@ -19,6 +19,8 @@ MISSES = (1 - np.array(CONFIDENCES)) / 4 + 0.015
 """The share of spots that may lie beyond the room. Ordinary spots need most of the misses."""
 RANK_ERRORS, SLACK = 3, 1.2
 MAY_MISS = 1 - np.array(CONFIDENCES) + 0.02
+MAY_BE_HOTTER = np.array([0.5, 0.2, 0.1, 0.05, 0.015, 0.001])
+"""By knot, for `vouched`. That of 0.99 takes half a point of the two that the promise tolerates."""
 UNSEEN, NONE_SHOWN = 2 / 3, (3, 6)
 HOTTER, FEW_SHOWN = 2 / SLACK, (6, 12)
 """A hot spot that no sensor shows may reach this share of the kind's `margin`, or this times the room for
@@ -58,7 +60,7 @@ def vouched(sensors: int, passed_over: int) -> Bools:
     Of n sensors and the spot, each is as likely as any other to be the hottest. So the chance that the spot
     is hotter than all but k of the sensors is (k + 1) / (n + 1), however common hot spots are.
     """
-    return np.asarray((passed_over + 1) / (sensors + 1) <= 1 - np.array(CONFIDENCES))
+    return np.asarray((passed_over + 1) / (sensors + 1) <= MAY_BE_HOTTER)
 
 
 def is_few(sensors: int) -> bool:

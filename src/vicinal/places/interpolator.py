@@ -30,6 +30,8 @@ STEP, STEPS = 1.2, 64
 """What shapes a curve is rounded up to a power of the first, so that rows share curves."""
 NEGLIGIBLE = 0.1
 """A neighbours' share of the bound that is so small beside the spot's own is left out."""
+BESIDE = 12
+"""A spot is beside so many of its nearest sensors."""
 SOURCE_REACH = 3
 """In widths of a source."""
 MEAN_STEPS = 32
@@ -47,7 +49,7 @@ class Purpose(Enum):
     VERDICT = auto()
     """They are `Lenient` at the confidences where there are enough sensors for that."""
     ENDING = auto()
-    """They are so at all, and have no `unsampled` room. Such room lasts, so with it no alert could end."""
+    """They are so at all, with no margin for `unsampled` spots. Such room lasts, so no alert could end."""
 
 
 @dataclass(frozen=True)
@@ -94,7 +96,7 @@ class Interpolator:
 
     def rows(self, fields: list[Field], spots: Spots, purpose: Purpose = Purpose.RESULT) -> SensorRows:
         """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on."""
-        return self.joined([rows_in(field, spots[field.spec.code], purpose) for field in fields])
+        return self.joined([_rows_for(purpose, field, spots[field.spec.code]) for field in fields])
 
     def joined(self, by_channel: list[SensorRows]) -> SensorRows:
         """The rows of all fields, and then those of the derived kinds."""
@@ -116,6 +118,17 @@ def _apart(spec: KindSpec, read: Floats, values: Floats) -> Floats:
     return scale.forward(read.clip(usual - margin, usual + margin))
 
 
+def _rows_for(purpose: Purpose, field: Field, spots: Neighbourhoods) -> SensorRows:
+    """A spot gets no leniency beside the sensor that it would pass over, which may show its own air."""
+    rows = rows_in(field, spots, purpose)
+    if purpose == Purpose.RESULT or field.surface is None:
+        return rows
+    if not (beside := (spots.near[:BESIDE] == field.surface.lenient.passed_over).any(axis=0)).any():
+        return rows
+    both, own = SensorRows.joined([rows, rows_in(field, spots, Purpose.RESULT)]), np.arange(len(beside))
+    return both.take(np.where(beside, len(own) + own, own))
+
+
 def rows_in(field: Field, spots: Neighbourhoods, purpose: Purpose) -> SensorRows:
     """`native/spots.c` has a twin of this."""
     spec, surface, count = field.spec, field.surface, spots.near.shape[1]
@@ -127,17 +140,18 @@ def rows_in(field: Field, spots: Neighbourhoods, purpose: Purpose) -> SensorRows
         return rows
     room = with_unseen_hot_spots(spec, surface)
     if purpose != Purpose.RESULT:
-        quantiles, lesser, vouched = surface.lenient
+        quantiles, lesser, vouched, _ = surface.lenient
         lenient = vouched | (purpose == Purpose.ENDING)
         surface = replace(surface, quantiles=np.where(lenient, quantiles, surface.quantiles))
-        room = np.where(lenient, lesser, room)
+        room = np.select([lenient, hot_spots.vouched(surface.hidden, 0)], [lesser, surface.least], room)
     (kriged, sd), scale = surface.at(spots), scale_of(spec)
     if not len(at := np.flatnonzero(spots.nearest <= surface.reach)):
         return rows
     scaled, sd = kriged.mean[at].astype(np.float64), sd[at].clip(RESOLUTION)
     slope, skew = scale.slope(scaled), np.zeros(len(at), np.int64)
-    if unsampled.share(surface) and purpose != Purpose.ENDING:
-        down, up = unsampled.widened(surface, spots, at, scaled, sd, spec.margin / slope)
+    if unsampled.share(surface):
+        margin = 0 if purpose == Purpose.ENDING else spec.margin
+        down, up = unsampled.widened(surface, spots, at, scaled, sd, margin / slope)
         sd, skew = (
             np.maximum(down, up),
             (np.log(up / down) / np.log(STEP)).astype(np.int64).clip(-STEPS, STEPS),

@@ -77,6 +77,8 @@ class Lenient(NamedTuple):
     least: Floats
     vouched: Bools
     """(KNOTS,): where they will do for a verdict."""
+    passed_over: int = -1
+    """That sensor."""
 
 
 @dataclass(frozen=True)
@@ -130,7 +132,9 @@ class Surface:
         shown = np.union1d(chosen, np.flatnonzero(np.isfinite(apart[network.sample] + hidden.nearest)))
         excess = hot_spots.outlying(read[shown], hidden.values(values).T[shown])
         least = hot_spots.reach(excess)
-        lenient = _lenient(quantiles, least, scores[best] / unit, chosen, excess, shown)
+        lenient = _lenient(
+            quantiles, least, scores[best] / unit, network.sample[chosen], excess, network.sample[shown]
+        )
         fitted = blend, float(pooled[best]), unit, quantiles, least, reach
         return cls(values, known, *fitted, len(chosen), lenient)
 
@@ -154,6 +158,7 @@ def _lenient(
         np.minimum(unit * _quantiles(others / unit), quantiles),
         np.minimum(hot_spots.reach(np.delete(excess, hottest)), least),
         hot_spots.vouched(len(shown), 1),
+        int(shown[hottest]),
     )
 
 

@@ -98,7 +98,9 @@ class Assessment:
         judge, judgement = self._judge, self.judgement
         mean = judgement.judged["mean"]
         lacking = self._visible.lacking | np.isnan(mean)
-        clear, worst = (judgement.leeway + unshown > 0) & ~lacking, judgement.worst - judge.side * unshown
+        unvouched = (unshown > 0) & ~(judgement.leeway > 0)
+        clear = (judgement.leeway + unshown > 0) & ~lacking
+        worst = judgement.worst - judge.side * np.where(unvouched, unshown, 0)
         suspect = judgement.disputed.copy()
         for series in np.flatnonzero((judge.excess(judgement.as_read) >= 0) & np.isnan(mean)).tolist():
             suspect[series] = self._over_if_believed(series, judgement.as_read[series], -1)
@@ -117,7 +119,6 @@ class Assessment:
                 clear[at] = not self._over_if_believed(at, worst[at], track.alert.opening.known.window)
                 suspect[at] |= not clear[at]
         unlikely = ~(judgement.judged["probability"] >= judge.chance) & ~np.isnan(mean)
-        unvouched = (unshown > 0) & (judgement.judged["verdict"] != Verdict.UNDER.value)
         flags = (
             (Mark.CLEAR, clear & ~unvouched),
             (Mark.CALM, clear & unvouched),
@@ -183,6 +184,7 @@ class Assessment:
         return {
             "over": (since_under & (verdicts == Verdict.OVER.value)).sum(0).tolist(),
             "clear": run(Mark.CLEAR | Mark.CALM, True),
+            "vouched": run(Mark.CLEAR, True),
             "unlikely": run(Mark.UNLIKELY, True),
             "heard": run(Mark.LACKING, False),
             "trusted": run(Mark.SUSPECT, False),
@@ -202,6 +204,7 @@ class Assessment:
         to_recede = to_clear if relapsed else min(self._recede, to_clear)
         if not sight.lacking[series]:  # Between slow readings, the one that warned may merely have aged.
             to_recede = max(to_recede, unread + 1)
+        unvouched = bool(self.marks[series] & Mark.CALM.value)
         return Evidence(
             terms,
             partial(self._known, series),
@@ -211,8 +214,8 @@ class Assessment:
             receded=runs["unlikely"][series] >= to_recede,
             clearing=runs["clear"][series] > 0,
             # Only windows with readings finish the count.
-            clear=runs["clear"][series] >= to_clear + unread,
-            unvouched=bool(self.marks[series] & Mark.CALM.value),
+            clear=runs["clear" if unvouched else "vouched"][series] >= to_clear + unread,
+            unvouched=unvouched,
             lacking=bool(sight.lacking[series]),
             restored=runs["heard"][series] >= self._recede,
         )
