@@ -161,9 +161,10 @@ Runs had four cores of a busy machine for everything.
 | Condition | Shown by |
 |---|---|
 | One command, and one page | The blocks of `docs/hubs.md`, run as written: an exact district, an open alert 10 s after the first readings, and a healthy status. `demo --devices` was not run again |
-| 50,000 devices under faults | `chaos --devices 50000 --minutes 7 --seed 1` at ffae1e4b: 14 faults, and each of 950,000 messages counted once, but it **failed** with one window at 19.9 s. A node was catching up through an edit, and two test processes had the same cores. At 65592de6, beside live tests, eight windows were late. At 2608e8ac, with another chaos run on its cores, the nodes never became safe to stop after the fifth fault, and it was ended with no verdict |
+| 50,000 devices under faults | `chaos --devices 50000 --minutes 7 --seed 1` at ffae1e4b: 14 faults, and each of 950,000 messages counted once, but it **failed** with one window at 19.9 s. A node was catching up through an edit, and two test processes had the same cores. At 65592de6, beside live tests, eight windows were late. At 2608e8ac, with another chaos run on its cores, the nodes never became safe to stop after the fifth fault, and it was ended with no verdict. At f97ae234, on cores that were full before it began, all 14 faults recovered, but a time limit on the command ended it before its verdict. **So this seed has not passed** |
 | RabbitMQ | 3,000 devices, `--window 5 --minutes 3.5 --seed 3`, with `mqtt.prefetch = 5000`: passed 18 faults, worst wait 4.6 s |
 | Grey faults and a roll | 10,000 devices, `--window 5 --minutes 4.5 --seed 2`, with the six kinds of `--grey` and `roll`, at bf640a41: passed 34 faults, worst wait 2.9 s |
+| Nodes wiped between hubs' faults | 3,000 devices, `--window 5 --minutes 3 --seed 4`, with `wipe` and the four hub faults, at f97ae234: passed 18 faults |
 | The simulation | `test_twins.py`, but for a copy across a close |
 | Speed | The figures above. With TLS and real nodes, `hubs.py --by http --tls --nodes --devices 10000 --rate 10000 --period 1 --windows 5`, once: 9,999 a second, 107 µs, 386 MiB, every reading reported, windows readable after 0.8 to 2.9 s. 250,000 devices have had no real nodes |
 | Bounds and smoke | [groups.md](groups.md#bounds) |
