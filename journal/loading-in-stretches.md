@@ -38,6 +38,8 @@ Reading a month's file through beforehand adds 0.07 serial hours, scaled from si
 In 300 s windows the serial part has a fifth as many windows. The follower has since stopped judging alerts and outages, which were a tenth of it.
 What is left of it is the screen, 30%, district rows that nobody reads, 20%, and absorbing, 20%.
 
+A small network gains little, since the follower learns in every window. For 40 devices with places, the serial part was 0.033 s of one core's 0.054, and all CPU 0.120. All 330 blocks were the same to the byte.
+
 On three live nodes, a load of 1,000 devices was killed after 31 of its 400 windows. A second run loaded the other 369, and a third none. Each node took about 5 core-seconds in all.
 
 ## What it does to results

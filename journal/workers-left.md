@@ -38,7 +38,7 @@ With [the patch](../experiments/reserve), the third replica gives only summaries
 So it saves a fifth of the memory, and 5% of the CPU in the darkest cell. In a calmer one that may be a sixth.
 
 Six schedules of the whole simulation passed, with 44 faults, and so did 16 faults of `vicinal chaos`. But the model was dropped only after 30 s of cover, which that chaos run never had.
-With 5 s, a replay of one schedule passed with 54 s in reserve. On live nodes with busy cores and no fault, the third replica was then woken after 8 s, twice running: a peer need only be unable for a moment.
+With 5 s, two schedules passed, one with 54 s in reserve, and so did five faults of `vicinal chaos`. On those busy cores the third replica was woken after 8 s with no fault at all: a peer need only be unable for a moment.
 
 **It was not taken.** At a million, a node is third in six cells of 86,000 sensors. One failure would have it fetch 420 MB and spend 10 core-seconds (computed), just as the standby takes over and must make those snapshots.
 A second failure of a worker in that time publishes `overloaded` where today it publishes estimates. Every step of a rolling upgrade would pay the same, and the patch lets `/safe-to-stop` count a replica that has no model.

@@ -79,10 +79,10 @@ def test_a_recording_with_late_readings_is_built_as_on_one_core(tmp_path):
 
 KILLED = """
 import sys, time
-from vicinal.replay import past, stretches
+from vicinal.replay import past, shares, stretches
 from vicinal.recording.folder import Recording
 from vicinal.site.site import Site
-past.LONG = stretches.STRETCH = 1
+past.LONG = stretches.STRETCH = shares.BATCH = 1
 site, recording = Site.open(sys.argv[1] + "/site"), Recording.open(sys.argv[1] + "/past")
 for count, _ in enumerate(past.Past(site, recording, past.Past.windows_of(site, recording), 2)):
     if count == 2:
@@ -92,12 +92,12 @@ for count, _ in enumerate(past.Past(site, recording, past.Past.windows_of(site, 
 
 
 def test_a_killed_load_leaves_no_process(tmp_path):
-    recorded(tmp_path, late="false", minutes=1)
+    recorded(tmp_path, late="false", minutes=3)
     with subprocess.Popen([sys.executable, "-c", KILLED, tmp_path], stdout=subprocess.PIPE) as load:
         load.stdout.readline()
-        children = psutil.Process(load.pid).children()
+        children = list(filter(is_alive, psutil.Process(load.pid).children()))
         load.kill()
-    assert len(children) >= 4
+    assert len(children) >= 4  # Two that file, one that builds, and the tracker of `multiprocessing`.
     until_s = time.monotonic() + 60
     while any(map(is_alive, children)):
         assert time.monotonic() < until_s
