@@ -1,6 +1,7 @@
 # A third reading: changed checks, promises and expected failures
 
 By a model that wrote none of this. It read the changes from 65592de6 to 8c0429d9, and ran only the trial of places below. Tests are in `tests/`.
+Most of what it found was then mended: [the last section](#what-followed) reads those changes, and says what is open.
 
 ## False all-clears at places
 
@@ -110,3 +111,22 @@ None has been wholly undone since, and each has a second reader's verdict.
 | E17 | Both | It cannot be undone, since nobody can name the scripts |
 | Widths, and `node/test_publishers.py` | [changed-tests.md](changed-tests.md), [national-and-search.md](national-and-search.md) | Justified. Since then six limits have fallen, and three have risen |
 | `storage/test_disk.py`; no live roll from level 1; two unread changes | [last-fixes-and-limits.md](last-fixes-and-limits.md#checks-that-were-still-eased) | Agrees. The roll is still missing |
+
+## What followed
+
+Read up to be1baf42.
+
+| Change | Verdict |
+|---|---|
+| Places' all-clears (46c1af0b) | Mended. The same 20 towns now give one `cleared`, which ec1130d2 gives too, and seven end `under`. Four such towns are a test. The two changed tests of endings are stricter |
+| That all-clear allows a chance of 1.5%, where `docs/alerts.md` says 99% | Accepted, though the figure was chosen so that released tests with 96 to 98 sensors pass. `docs/places.md` states it, and ec1130d2 cleared those with no such room. From 133 sensors, one far sensor that reads high no longer holds an all-clear back, as it did up to 230 |
+| `narrow-link`; `test_knowing_less.py`; the pool; the test of a verdict's confidence | All are now as strict as asked |
+| The ledger's judge (90c5fd85) | Stricter on each point. Up to 2% of results may be unjudged. A retried reading from before the audited windows is still not checked |
+| `live/test_upgrade.py` passes over a point's 404 | Right. That release has no such route, and the excuse ends when its process stops |
+| The expected failures of a short queue and of a witnessed key (f97ae234) | Mended. The first passes, beside a control, on a simulated broker that now sends wills. The second is replaced by a live check that a young node abstains, so no test has the whole story |
+| A cluster of brokers | Its loss now has a line and an expected failure |
+| The test of a killed load has more to file (be1baf42) | Stricter: it counts only children that are alive |
+| The restamped copy's expected failure becomes a limit (f97ae234) | **Not justified.** Its twin is two equal values 0.06 s apart, which `docs/hubs.md` calls a copy, and which count once if they come in order. Passing over the late original would be right for both. The test now asserts the wrong answer |
+| A point's first view differs between releases during an upgrade | **A wrong answer,** listed among the delays. It has no expected failure, and `chaos/test_rolls.py` can fail on it by chance |
+
+That leaves 20 expected failures. Two are a wrong answer and a loss, both from a cluster of brokers.
