@@ -205,8 +205,8 @@ def faultless():
     return record
 
 
-def broken(record):
-    return {Promise(each.promise) for each in record.verdict().broken}
+def broken(record, **facts):
+    return {Promise(each.promise) for each in record.verdict(**facts).broken}
 
 
 def loud_spell(record, **delays_s):

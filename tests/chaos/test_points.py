@@ -47,3 +47,23 @@ def test_a_bad_point_breaks_its_own_promise(window, more, promise):
 def test_no_point_is_given_before_its_window_closes():
     ask(record := faultless(), "n1", WINDOW + 1)
     assert Promise.CLOSED in broken(record)
+
+
+@pytest.mark.parametrize(
+    ("node", "more", "by_old_release", "once_upgraded"),
+    [
+        ("n2", {"hi": 4.0}, set(), {Promise.FIRST}),
+        ("n2", {"mean": 2.5}, {Promise.FIRST}, {Promise.FIRST}),
+        ("n2", {"status": 404}, set(), {Promise.NEWEST}),
+        ("n2", {"status": 400}, set(), {Promise.WELL_FORMED}),
+        ("n3", {"hi": 4.0}, {Promise.FIRST}, {Promise.FIRST}),
+    ],
+)
+def test_only_a_node_on_an_old_release_may_lack_points_or_give_other_bounds(
+    node, more, by_old_release, once_upgraded
+):
+    ask(record := faultless(), "n1", WINDOW, WINDOW)
+    ask(record, node, WINDOW, WINDOW, **more)
+    old = ("n2", START_S, True)
+    assert broken(record, starts=[old, ("n2", CLOSE_S + 9, False)]) == by_old_release
+    assert broken(record, starts=[old, ("n2", CLOSE_S, False)]) == once_upgraded

@@ -7,6 +7,7 @@ and answers all, but writes, sends and derives only at the site's, so a node can
 - What is written or sent goes by `Site.level`, which can rise at any moment.
 - What is built into a block, or derived from one, goes by the block's `CellConfiguration.level`.
 - What a gateway stores goes by `GatewayCore.level`, its folder's, which follows the site's.
+- A point is stored nowhere and has no version, so each release gives it the best bounds that it can.
 """
 
 from vicinal import __version__

@@ -101,6 +101,7 @@ class SimulatedCluster(Cluster):
         self.unproxied.clear()
 
     def start_node(self, node, cores=()):
+        self.note_start(node)
         arguments = ("-m", "vicinal", "central", *self.node_options(node))
         self._start([Job(node, "vicinal.live.supervisor:run_python", arguments, str(self.log(node)))])
 

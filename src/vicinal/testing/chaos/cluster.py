@@ -24,7 +24,7 @@ from vicinal.site.files import write_atomic
 from vicinal.site.settings import Node, write_settings
 from vicinal.site.site import Site
 from vicinal.testing.chaos import fault_shim, health
-from vicinal.testing.chaos.history import JOINED, load_joined, save_sent
+from vicinal.testing.chaos.history import JOINED, STARTS, load_joined, load_starts, save_sent
 from vicinal.testing.chaos.network import Network, Way
 from vicinal.testing.chaos.packets import PacketLinks
 from vicinal.testing.readers.http import node_urls, open_session
@@ -210,9 +210,16 @@ class Cluster(Field):
     def start_node(self, node: str, cores: Sequence[int] = (), launcher: Sequence[str] = ()) -> None:
         command = [*(self._old_command if node in self.outdated else self._command), *self.node_options(node)]
         arguments = (command, str(self.data / "hook"), self.dial_file(node))
+        self.note_start(node)
         self._start(
             [Job(node, "vicinal.testing.chaos.fault_shim:run_node", arguments, str(self.log(node)), cores)]
         )
+
+    def note_start(self, node: str) -> None:
+        if (starts := load_starts(self.records)) or self.outdated:
+            self.records.mkdir(parents=True, exist_ok=True)
+            starts.append((node, time.time(), node in self.outdated))
+            (self.records / STARTS).write_bytes(msgspec.json.encode(starts))
 
     def revive(self) -> list[str]:
         """Starts any node that has ended by itself, as a service manager would, and says why it ended."""

@@ -16,6 +16,7 @@ FAULTS = "faults.jsonl"
 WATCH = "watch.json"
 SENT = "sent"
 JOINED = "joined.json"
+STARTS = "starts.json"
 RECEIVED = "received.jsonl"
 POSTED, ACKNOWLEDGED = "posted.txt", "acknowledged.txt"
 """In a gateway's folder: a report's digest and a time on each line. The second has the report too."""
@@ -152,6 +153,12 @@ def load_joined(folder: Path) -> dict[str, float]:
     """When each node that was added during the run was first ready."""
     path = folder / JOINED
     return msgspec.json.decode(path.read_bytes(), type=dict[str, float]) if path.exists() else {}
+
+
+def load_starts(folder: Path) -> list[tuple[str, float, bool]]:
+    """If nodes began on an old release: each start's node and time, and whether it was on that release."""
+    path = folder / STARTS
+    return msgspec.json.decode(path.read_bytes(), type=list[tuple[str, float, bool]]) if path.exists() else []
 
 
 def load_received(folder: Path) -> list[Received]:

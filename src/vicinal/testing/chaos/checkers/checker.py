@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, pairwise
 from pathlib import Path
@@ -35,7 +35,7 @@ from vicinal.testing.chaos.checkers.observations import EXACT, KINDS, LEQ, ROW, 
 from vicinal.testing.chaos.checkers.pages import no_alert_vanishes
 from vicinal.testing.chaos.checkers.parts import Held, parts_of
 from vicinal.testing.chaos.checkers.planned import restarts_go_unnoticed
-from vicinal.testing.chaos.checkers.points import check_points
+from vicinal.testing.chaos.checkers.points import check_points, is_unknown_route
 from vicinal.testing.chaos.checkers.results import Backfill, RowChecks
 from vicinal.testing.chaos.checkers.times import Times
 from vicinal.testing.chaos.checkers.truth import Expected, corrected_again, expect
@@ -73,6 +73,8 @@ class History:
     parts: Mapping[str, int] | None = None
     """`parts_of` the site. By default it is all one."""
     joined_s: Mapping[str, float] = field(default_factory=dict)
+    starts: Sequence[tuple[str, float, bool]] = ()
+    """See `history.load_starts`."""
     rules: Sequence[Rule] = ()
     received: Sequence[Received] = ()
     alertmanagers: Sequence[str] = ()
@@ -122,6 +124,7 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         ended,
         parts=parts_of(site),
         joined_s=record.load_joined(folder),
+        starts=record.load_starts(folder),
         rules=alert_file.rules,
         alertmanagers=alert_file.alertmanagers,
         received=record.load_received(folder),
@@ -152,6 +155,9 @@ def _warmed(site: Site) -> set[int]:
 
 
 def check(history: History) -> Verdict:
+    history = replace(
+        history, reads=[read for read in history.reads if not is_unknown_route(read, history.starts)]
+    )
     findings, story, reads, faults = Findings(), history.story, history.reads, history.faults
     findings.evidence["reads"] = sum(read.status == 200 for read in reads)
     parts = history.parts or dict.fromkeys(history.city.district_ids, 0)
@@ -161,7 +167,7 @@ def check(history: History) -> Verdict:
     restarts_go_unnoticed(reads, history.received, faults, findings)
     causes_are_named(faults, findings)
     narrow_links_serve(faults, history.reads, findings)
-    of_points = check_points(reads, history.body, parts, story.timing, EARLY_S, findings)
+    of_points = check_points(reads, history.body, history.starts, parts, story.timing, EARLY_S, findings)
     check_reads.newest_never_goes_back(reads, {**held, **of_points}, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.live_nodes_serve(reads, faults, findings)

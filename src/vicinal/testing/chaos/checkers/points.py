@@ -1,4 +1,7 @@
-"""Checks the answers for points. They have no versions, so only a window's first view must stay as it is."""
+"""Checks the answers for points. They have no versions, so only a window's first view must stay as it is.
+
+Each release gives a point its own bounds, so between two releases only the means must agree.
+"""
 
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
@@ -10,6 +13,8 @@ from vicinal.core.timing import Timing
 from vicinal.testing.chaos.checkers.parts import Held
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
 from vicinal.testing.readers.log import Ask, Read
+
+Starts = Sequence[tuple[str, float, bool]]
 
 
 class _Row(msgspec.Struct):
@@ -30,16 +35,31 @@ class _Answer(msgspec.Struct):
     results: list[_Row]
 
 
+def _is_by_old_release(read: Read, starts: Starts) -> bool:
+    own = [(at_s, is_old) for node, at_s, is_old in starts if node == read.node and at_s <= read.done_s]
+    return max(own, default=(0.0, False))[1]
+
+
+def is_unknown_route(read: Read, starts: Starts) -> bool:
+    """Releases before 0.4.0.dev2 have no points, or no first view of them."""
+    return read.ask is Ask.POINT and read.status in (400, 404) and _is_by_old_release(read, starts)
+
+
+def _means(rows: list[_Row]) -> list[tuple[datetime, str, float | None]]:
+    return [(row.window_start, row.kind, row.mean) for row in rows]
+
+
 def check_points(
     reads: Sequence[Read],
     body: Callable[[Read], bytes],
+    starts: Starts,
     parts: Mapping[str, int],
     timing: Timing,
     early_s: float,
     findings: Findings,
 ) -> Held:
     """Returns the window of each answer. None may come over `early_s` before its close."""
-    held, firsts = dict[int, dict[int, set[int]]](), dict[str, tuple[Read, list[_Row]]]()
+    held, firsts = dict[int, dict[int, set[int]]](), dict[tuple[str, bool], tuple[Read, list[_Row]]]()
     for place, read in enumerate(reads):
         if read.ask is not Ask.POINT or read.status != 200:
             continue
@@ -55,6 +75,16 @@ def check_points(
             findings.broke(Promise.WELL_FORMED, f"{read} gave {rows}")
         elif timing.close_s(max(windows)) > read.done_s + early_s:
             findings.broke(Promise.CLOSED, f"{read} gave {rows}")
-        elif any(read.windows) and (first := firsts.setdefault(read.path, (read, rows)))[1] != rows:
-            findings.broke(Promise.FIRST, f"{read} gave {rows}, but {first[0]} gave {first[1]}")
+        elif any(read.windows):
+            is_old = _is_by_old_release(read, starts)
+            first = firsts.setdefault((read.path, is_old), (read, rows))
+            other = firsts.get((read.path, not is_old), first)
+            if (
+                differing := first
+                if first[1] != rows
+                else other
+                if _means(other[1]) != _means(rows)
+                else None
+            ):
+                findings.broke(Promise.FIRST, f"{read} gave {rows}, but {differing[0]} gave {differing[1]}")
     return held
