@@ -19,7 +19,10 @@ from vicinal.schema.limits import IDS_MAX
 
 DRIFTING = "moved", "far"
 UNTOLD = {
-    "sparse": f"the network is too sparse, with under {NEIGHBOURS_MIN} others within {NEAR_M // 1000} km",
+    "sparse": (
+        f"the network is too sparse, with under {NEIGHBOURS_MIN} others of its kind and role "
+        f"within {NEAR_M // 1000} km"
+    ),
     "unlike_neighbours": "their neighbours are too unlike them to show a change",
     "too_few_hours": "they and their neighbours have too few hours this week",
     "learning": f"that takes {OWN_DAYS_MIN} days of readings before this week",
