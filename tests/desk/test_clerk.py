@@ -117,6 +117,7 @@ def test_each_row_and_mute_gets_its_answer_within_its_authors_districts_and_the_
     assert after.keys() == {*office.rows, "new"} - set(own[4:12])
     assert [name for name in [*own[:4], far] if after[name] != office.rows[name]] == [own[1]]
     assert [mute.id for mute in office.site.shared.mutes] == ["new"]
+    assert all(lines[at].applies_from > lines[at].time for at in (0, 1))
     assert lines[0].configuration == lines[5].configuration < lines[1].configuration
 
     assert [line.state for line in office.finish(office.edit(*retire[8:10]))] == ["needs_operator"]

@@ -86,3 +86,11 @@ def test_a_sites_first_apply_takes_the_rules_together_with_their_places(tmp_path
     (site / "alerts.toml").write_text(printed := vicinal("spots", site, "--out", places), encoding="utf-8")
     assert vicinal("spots", site, "--out", places) == printed
     assert "Places added" in vicinal("apply", site, "--places", places, "--dry-run")
+
+
+@pytest.mark.parametrize(
+    ("distinct", "cause"), [(20, "two rules are named r0"), (40, "32 rules of its own, not 40")]
+)
+def test_rules_that_are_appended_twice_or_are_too_many_are_named_as_such(distinct, cause):
+    with pytest.raises(InputError, match=cause):
+        AlertSettings(rules=tuple(Rule(f"r{at % distinct}", "pm25", 30) for at in range(40)))

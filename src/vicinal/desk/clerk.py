@@ -138,7 +138,7 @@ class Clerk:
                 continue
             if has_landed(offer, site):
                 made = site.configurations[offer.number - 1]
-                window = timing.window_at(self._now_s() + EARLY_S)
+                window = timing.window_at(self._now_s() + EARLY_S) + 1
                 from_s = timing.start_s(window if of_mutes else max(window, made.first_window))
                 self._log_change(made, offer)
                 for name, answers in offer.answers.items():

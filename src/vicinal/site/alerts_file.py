@@ -3,6 +3,7 @@
 import logging
 import re
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import parse_qsl, urlsplit
@@ -31,7 +32,7 @@ _SECRET = re.compile("token|key|secret|pass|pwd|auth|credential|^sig|^code$", re
 
 class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     format: Literal[1] = 1
-    rules: Annotated[tuple[Rule, ...], Meta(max_length=RULES_MAX)] = ()
+    rules: tuple[Rule, ...] = ()
     default_rules: bool | tuple[str, ...] = True
     """Whether the default rules apply too, or the names of those that do."""
     time_zone: str = ""
@@ -52,9 +53,11 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Lets a receiver's password or token travel over `http://` to another machine."""
 
     def __post_init__(self) -> None:
-        names = [rule.name for rule in self.rules]
-        if repeated := sorted({name for name in names if names.count(name) > 1}):
-            raise InputError(f"two rules are named {repeated[0]}")
+        names = Counter(rule.name for rule in self.rules)
+        if repeated := [name for name, count in names.items() if count > 1]:
+            raise InputError(f"two rules are named {min(repeated)}")
+        if len(names) > RULES_MAX:
+            raise InputError(f"a site can have {RULES_MAX} rules of its own, not {len(names)}")
         defaults = [rule.name for rule in DEFAULT_RULES]
         if isinstance(self.default_rules, tuple) and (unknown := set(self.default_rules) - set(defaults)):
             raise InputError(f"default_rules has {min(unknown)!r}, but they are {', '.join(defaults)}")
