@@ -146,9 +146,20 @@ Three were eased before the simulation's first commit, and nothing records which
 
 | Check | Now |
 |---|---|
-| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is a limit with a twin |
+| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is an expected failure |
 | A window could have received more readings than it counted | Restored: they are equal |
 | A first report within 3.5 s of the close | 1.5 s. The worst of 75 seeds was 1.2 s |
+
+## A copy across a close
+
+For a while this passed for a limit, with two equal readings as its harmless twin. A second reader (a model) rejected that: those are one copy by definition, and count once in order.
+Passing over the late original was then thought through, and not built:
+
+- Whether the copy counted depends on which twin's report the nodes kept, and no hub knows that. If one twin had the original and the other had not, both readings could be left out.
+- The next report of the copy's window would find the original in the log, and leave the copy out too.
+- Twins that are cut apart, with one reading each, both report theirs.
+
+The mend that keeps a report a function of the set is to report the later window again without the copy. That needs a report of no readings to outrank one of some, which `received_counts` forbids, and an exact value to become an estimate.
 
 ## A new site
 

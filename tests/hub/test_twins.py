@@ -23,7 +23,7 @@ def world_of(timing=Timing(2, 2), **options):  # noqa: B008
 
 
 def is_copy_across_a_close(later, earlier, timing):
-    """Such a pair depends on its order, as the test of that limit shows."""
+    """Such a pair depends on its order, as the expected failures below show."""
     is_across = timing.window_at(later[0]) > timing.window_at(earlier[0])
     return is_across and later[0] - earlier[0] < 0.1005 and later[1].items() & earlier[1].items()
 
@@ -80,19 +80,33 @@ def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_
     assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
 
 
-def test_a_limit_a_copy_that_is_published_before_its_original_comes_looks_like_a_steady_fast_sensor():
-    """A relay restamps one reading, and the original is late. Or two agree, and the first is late."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes cannot take a reading back")
+def test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first():
+    world = world_of()
+    for stamp_s in 4.03, 3.97:
+        world.publish("d0", time=START_S + stamp_s, pm25=8)
+        world.run(6)
+    assert len(world.means()) == 1
 
-    def means_of(readings):
-        world = world_of()
-        for stamp_s, value in readings:
-            world.publish("d0", time=round(START_S + stamp_s, 3), pm25=value)
-            world.run(6)
-        return world.means()
 
-    original, steady = (3.97, 8), [(3.97, 8), (4.03, 8)]
-    restamped = [(original[0] + 0.06, original[1]), original]
-    assert means_of(restamped) == means_of(reversed(steady)) == {("d0", 1): 8, ("d0", 2): 8}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hub reports the one that it has")
+def test_a_restamped_copy_across_a_close_counts_once_though_it_is_posted_to_a_twin_that_is_cut_off():
+    world = world_of()
+    world.is_cut = True
+    for hub, stamp_s in zip(world.hubs.values(), (3.97, 4.03), strict=True):
+        hub.post(message("d0", time=START_S + stamp_s, pm25=8), [])
+    world.run(6)
+    world.is_cut = False
+    world.run(6)
+    assert len(world.means()) == 1
+
+
+def test_a_restamped_copy_across_a_close_counts_once_if_it_follows_its_original():
+    world = world_of()
+    for stamp_s in 3.97, 4.03:
+        world.publish("d0", time=START_S + stamp_s, pm25=8)
+        world.run(6)
+    assert world.means() == {("d0", 1): 8}
 
 
 @pytest.mark.parametrize("lost", ["h1", "h2"])
