@@ -114,7 +114,7 @@ None has been wholly undone since, and each has a second reader's verdict.
 
 ## What followed
 
-Read up to be1baf42.
+Read up to 175e33a0.
 
 | Change | Verdict |
 |---|---|
@@ -126,7 +126,8 @@ Read up to be1baf42.
 | The expected failures of a short queue and of a witnessed key (f97ae234) | Mended. The first passes, beside a control, on a simulated broker that now sends wills. The second is replaced by a live check that a young node abstains, so no test has the whole story |
 | A cluster of brokers | Its loss now has a line and an expected failure |
 | The test of a killed load has more to file (be1baf42) | Stricter: it counts only children that are alive |
-| The restamped copy's expected failure becomes a limit (f97ae234) | **Not justified.** Its twin is two equal values 0.06 s apart, which `docs/hubs.md` calls a copy, and which count once if they come in order. Passing over the late original would be right for both. The test now asserts the wrong answer |
-| A point's first view differs between releases during an upgrade | **A wrong answer,** listed among the delays. It has no expected failure, and `chaos/test_rolls.py` can fail on it by chance |
+| The restamped copy's expected failure becomes a limit (f97ae234) | **Not justified.** Its twin is two equal values 0.06 s apart, which `docs/hubs.md` calls a copy, and which count once if they come in order. Passing over the late original would be right for both. 175e33a0 made it a wrong answer again, with two expected failures |
+| Between two releases, only a point's means must agree (e619d16b) | **Eased after failing runs, and the check was not wrong:** `docs/places.md` says that a first view does not change. The excuse is narrow, has controls, and is a known issue of the earlier release. It is a decision to prefer wider bounds, with no expected failure |
+| An old release's 400 or 404 for a point is passed over (e619d16b) | Right for releases with no such route. **Wider than its cause,** since it also excuses 0.4.0.dev2, which has one |
 
-That leaves 20 expected failures. Two are a wrong answer and a loss, both from a cluster of brokers.
+That leaves 22 expected failures. Four, all on hubs, are three wrong answers and a loss. The known issues state them truly.
