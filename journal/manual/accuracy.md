@@ -115,7 +115,7 @@ other method is refitted in every window, and its bounds are then scaled with hi
 Those of 0.4.0.dev2 were 1.8 and 1.4 times as high, with the same means, and [today's](../../docs/accuracy.md#the-scoreboard) lie between.
 
 GPBoost 1.8 takes 20 to 37 core-seconds to fit one window of 40,000 sensors
-(`python -m benchmarks.accuracy.cost gpboost`), against [our 0.15](../../docs/estimator.md#cost).
+(`python -m benchmarks.accuracy.cost gpboost`), against [our 0.15](estimator.md#cost).
 
 ## Real data
 

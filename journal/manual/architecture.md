@@ -99,3 +99,56 @@ With 12 cores or more, `.ci/run` runs the tests marked `loaded` before all other
 The map is plain ES modules in `src/vicinal/web/static/`, with no build step, and starts at `app.js`. Its routes under
 `/map/` may change with any release. It includes unchanged copies of Leaflet 1.9.4 (BSD 2-Clause) and uPlot 1.6.32
 (MIT).
+
+## The mechanisms in brief
+
+**Time.** Nodes go by the median of their [clocks](../../docs/clocks.md). These can be wrong together, so a starting node publishes only
+once something else confirms its time. A gateway never adopts the nodes' time, and withholds what it cannot date.
+
+**Configurations** form a chain. The registrars choose each entry by Paxos, and each block names the configuration that it
+was built under. So an edit needs no pause in publishing, and history keeps the sensor list of its time.
+
+**Replacing a node** needs no key, since the operator has already signed the pool of nodes. The heir copies the history in the
+background, and the replaced node erases its copy only once three others have all of it.
+
+**The archive** is uploaded by one replica. Each replica drops its own blocks only once it has matched the stored copies to them.
+
+**Upgrades** go by the level in the chain. A release reads its own level and the one before, and writes only
+what the site's level allows, so two releases can share a site.
+
+**[Hubs](../../docs/hubs.md)** each hold the same readings, and report for groups of neighbouring devices. The nodes take either twin's
+report, so nothing fails over.
+
+A cell's reports of one window go through all that together, as a **pack**.
+
+## The packages, one by one
+
+| Package | Job |
+|---|---|
+| `native` | The optional C extension. Each function has a twin in Python, which `VICINAL_NO_EXTENSIONS=1` selects. See `call.h` |
+| `core`, `aio`, `rpc` | Windows, kinds and reports; async helpers; calls to peers and child processes |
+| `recording`, `synth` | Recorded and synthetic cities |
+| `site` | Settings, plans and credentials |
+| `gateway`, `hub` | Readings in, durable reports out: on a pole, or on twin servers for a country |
+| `estimator` | [Estimates](../../docs/estimator.md) for silent sensors |
+| `results`, `screening`, `alerts` | Blocks and their encoding; suspect sensors; verdicts and delivery |
+| `outages`, `places` | [Outages](../../docs/outages.md); [estimates for spots](../../docs/places.md) that have no sensor |
+| `publisher` | Builds and revises blocks |
+| `replication` | The protocol, with no I/O |
+| `storage` | A replica's SQLite files |
+| `archive` | [History](../../docs/archive.md) in a folder or S3: its files, eviction and SQL |
+| `schema`, `api`, `web`, `client` | Shared types, HTTP reads, the map and the Python client |
+| `report` | [A period's figures](../../docs/reports.md), as CSV files and a page |
+| `quality` | [Silent and drifting devices, and their correction](../../docs/devices.md) |
+| `opendata` | [Static files and a public page](../../docs/open-data.md), from any `Hours` |
+| `validated` | [Amended hours](../../docs/desk.md#validated-hours), their files and their readers |
+| `node`, `admin` | A node's processes and sockets; the operator's side of `apply` |
+| `logbook`, `desk` | [Staff's log](../../docs/desk.md) in a store; the desk's routes, and the clerk |
+| `replay`, `live` | Whole cities on a virtual clock, and in real time |
+| `testing` | The bench and `vicinal chaos` |
+| `cli` | The commands |
+
+## When estimates are left out
+
+Estimates that would come over 9 s after a
+  window's close (12 s after a storm of reconnections) are published as unknown, with the reason `overloaded`.

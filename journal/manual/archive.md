@@ -128,3 +128,48 @@ A node caches its newest spans by sensor: at least 75, and as many as fit in a t
 `radio`. With 500 GB free, that is 48 days of 40,000 sensors. Older days that are still on its disk are read block by block, which
 takes about 5 s for a sensor's day. A sensor's days in a zone other than UTC and `time_zone`, and its lowest and highest hours, are read span by
 span, which takes about 5 s for a year.
+
+## Sizes with and without a time zone
+
+These are for 40,000 sensors and 10-second windows, scaled up from one replayed hour by `python -m benchmarks.history hour SCENARIO FOLDER`.
+In `calm` every reading arrives, and in `radio` many are lost.
+
+| | `calm` | `radio` |
+|---|---|---|
+| Five years in one store, with 35 days of windows | 0.12 TB | 0.84 TB |
+| The same, with `time_zone = "UTC"` | 0.09 TB | 0.54 TB |
+| A node's disk at any age, with `hot_days = 2` | 6 GB | 14 GB |
+| The archiver's peak memory | 265 MiB | 385 MiB |
+
+On three shared cores of an AMD EPYC, in `calm`, a sensor's evicted day takes 0.5 to 1 s to read (measure `day`), and a year's
+report 25 to 35 s (`report`). [The journal](archive.md#sizes-and-times) has more times.
+
+## Cores of a load
+
+It uses every core, unless the recording has late outages. A month of 12,000 devices takes [about 15 core-hours](../loading-in-stretches.md), of which one is serial.
+
+## Reading the files from Python
+
+```python
+from pathlib import Path
+
+import duckdb
+import pandas
+
+
+def newest(root, name):
+    def beside(path, file):
+        return path.with_name(f"{path.name.split('.')[0]}.{file}")
+
+    paths = sorted(Path(root).glob("spans/*/*/*.json"))
+    manifests = {path.parent: path for path in paths if not beside(path, "retracted").exists()}
+    files = (beside(path, name) for path in manifests.values())
+    return [str(path) for path in files if path.exists()]
+
+
+hours = pandas.read_parquet(newest("ARCHIVE", "hours.parquet"))
+windows = duckdb.read_parquet(newest("ARCHIVE", "sensors.parquet"))
+means = duckdb.sql(
+    "SELECT id, kind, stat, window_start, (q / scale)::FLOAT + rest AS mean FROM windows WHERE reason = 0"
+)
+```

@@ -75,3 +75,7 @@ come and go, and `vicinal apply --dry-run` names them.
   including those that return later. Then make that change again. If the write-off needs a node that is down, the command names it and gives up nothing. A gateway that knows none of those nodes needs a new bundle, with its `plan.json` deleted.
 - What gateways confirmed under a lost list counts for the sensors that they have without it. The others' readings go to each gateway's
   [`uncounted.csv`](../../docs/gateway.md#the-spool), where a window's mean stands for any that have left its disk.
+
+## What an edit stores
+
+An edit never stops publishing, and from level 4 stores only the rows that it changes, up to 2,000 or 5% of the list.

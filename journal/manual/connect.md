@@ -145,3 +145,8 @@ such as `#`, uses `$vicinal/marks/#`, which Mosquitto hides from wildcards and R
 
 Without marks, only a queue of 1,000 to 2,000 messages is taken to have overflowed. Undated messages are then withheld for a few seconds after
 each connection. At over about four messages a second, they count, and a former topic's queue is read, only if the broker allows many in flight by MQTT 5, as Mosquitto does and RabbitMQ does not. A notice says so.
+
+## Wear on the flash
+
+Each sync wears the flash. With 50 sensors that read every second, a gateway wrote 18 GB a day for a message from each, and 0.6 GB for one message with all (`write_bytes` in `/proc/PID/io`, on ext4).
+So send fast sensors together, or at QoS 0.

@@ -135,3 +135,57 @@ On a busy machine, 0.4.0.dev2 took 0.14 to estimate an outage's window of 40,000
 |---|---|---|---|---|---|
 | 40,000 (`--gateways 800`) | 0.08 | 0.11 | 0.02 | 0.15 | 0.24 |
 | 1,000,000 | 0.45 | 0.67 | 0.03 | 2.7 | 4.9 |
+
+## Fuller wording
+
+Each kind has its own model of how readings vary in space and time, which the nodes keep refitting. To learn how wrong it usually is, they
+hide live sensors in holes like the real ones, and compare their estimates with what those sensors read. The error is widened where the
+neighbours fit badly in this window, or have moved apart, as thermometers in sun and shade do.
+
+A fire may start in a hole. The estimator tries sources all over it, from 10 m to `source_width_m` wide and with up to twice `source` as their peak,
+which they may reach at once. Both are [settings](../../docs/deploy.md#kinds), and the width is a bell's standard deviation.
+A source is ruled out only if the nearest live sensors have risen too little. So the room grows with a hole's depth, and with any rise on its rim.
+Among up to 34 silent sensors, a source may also have a flat top with that radius, and leave no trace on the rim.
+
+The room is enough for a run to keep its coverage through [one unseen event](../../docs/guarantees.md#what-an-unseen-source-can-do) at the worst place, at any confidence.
+
+- A district has room for the most that any one source adds to it.
+- A sensor has room for what each source adds to it, unless it is among the few that the source raises most. At 0.95, 6% of the silent sensors may miss, so each of up to 16 has the whole peak.
+- A slow sensor has room between its readings. Its district has room for it only once it is overdue, or if under 100 sensors that stand far apart are silent.
+- A suspect has room in the screened view, unless it is muted or reads more than a source would add.
+- Bounds widen further for a rim that shows a stronger source or a drifting plume, and for a front that could reach outlying sensors first.
+
+A silent sensor lies on one side of a sharp edge, such as a front. If the changes around its hole range eight times as widely as before the outage, its bound reaches to where it would be, had it
+moved with the lowest or the highest cluster on the rim. From four times as widely it reaches part of the way, and a change the size of a front needs only twice.
+
+If most clusters around have stepped within the same two minutes, the sensor may have stayed where it was, so its bound also reaches its last level.
+On windows of up to two minutes, it reaches back after smaller steps too. With `source = 0`, those must be about twice the greatest two-minute move before the outage.
+
+These errors go one way for a whole outage, so bounds allow for them at every confidence.
+
+| Sensor | Its bound, and its district's, reach |
+|---|---|
+| It has a habit, as in a park that cools each night | As far as its hourly means of the last eight days have stood from those of the live sensors around it |
+| It sends only [means](../../docs/partners.md#how-means-count) | Half as far again as any of its last one or two days' means lay from the sensors around |
+| It was never heard | As far as heard sensors stand from their neighbours at that confidence, with a margin |
+
+In three made-up towns with 24 adjacent gateways dead, one surviving sensor on each cut the widest district's
+bound to a third. One on every fourth gateway cut it to 0.6 for PM2.5 and 0.75 for temperature.
+
+## The rules for unknown, in short
+
+After two windows of silence, a sensor is [unknown](../../docs/results.md#why-a-result-is-unknown) if any of these holds:
+
+- No sensor of its kind is live. A network of up to 80 sensors, with windows of 5 minutes or more and a week of history, goes on for up to a day.
+- Its whole part of the map is silent, and over 5 cluster spacings from a live sensor.
+- It is over 20 cluster spacings from a live sensor. In the synthetic cities, a spacing is about 290 m.
+- Its estimate is much worse than a guess from the city's spread, unless most live sensors sit at a floor or ceiling.
+- Only one place has been live for longer than several were heard together.
+
+A sensor whose past has been lost is unknown until it is heard. One that was never heard needs four places that
+were, and eight gateways if its own was not. They must differ in what they read, and span more than its distance from them. It is also unknown in an area where none was heard, if that reaches over 1.5 km from any that was.
+A district is unknown if over a tenth of its sensors are.
+
+## When a calibration changes
+
+When its [calibration](../../docs/changes.md#sensors-and-gateways) changes, all that was learned of it is converted.

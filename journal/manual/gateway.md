@@ -121,3 +121,7 @@ An exchange with a node proves the clock. The proof ends:
 | `--period NAME` | Only this period. It may be repeated |
 | `--list` | Sends nothing |
 | `--all`, in place of `--gateway` | Every gateway that `vicinal status` shows to withhold reports. The only shifts are `0` and `measured` |
+
+## Spools of 0.1.0
+
+A spool of release 0.1.0 names no site, so it is set aside or withheld.

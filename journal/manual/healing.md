@@ -64,3 +64,7 @@ install and start it. The cell publishes again once both heirs run. If the lost 
 - **On four nodes,** a replaced one stays a [registrar](../../docs/changes.md#registrars) for an hour, or until you retire it or ask whether another is
   [safe to stop](../../docs/upgrades.md). Meanwhile a change, or a node's start, needs three of the four. After that
   [the quorums of three](../../docs/changes.md#registrars) apply, and if one of those dies before a spare runs again, you must retire it yourself.
+
+## The speed of a copy
+
+History is copied at about 45 MB/s under load on four shared cores (`benchmarks/recovery/catch_up.py --replace --gateways 80 --days 4 --minutes 2`).

@@ -43,3 +43,8 @@ A daily verdict changes when a day's hours end, and stands until the next day's 
 - A new rule counts the days before it, as far as the nodes' disks have them, those from `vicinal load` too. It reads 720 past windows for each live one. A place's days count from when a rule first names it.
 - A day has 23 or 25 hours when the clocks change. With no `hours`, `lowest` at 20 °C finds xclim's tropical nights, except that Vicinal counts exactly 20.0 as over.
 - Windows must be at most an hour long. `vicinal whatif` and `/v1/exposure` leave daily rules out.
+
+## Coverage of derived kinds
+
+In 36 replayed outages on 0.4.0.dev1, the districts' 95% bounds
+held in over 99.9% of windows (`python -m benchmarks.heat`).

@@ -38,3 +38,16 @@ A sound node stays ready when one of its cells loses its other replicas, or when
 that is not empty or restored. It cannot catch up without that peer, so a rollout must wait for `/readyz?rollout=true`, which fails
 then too. In the answer, `failing_receivers` counts the receivers that alerts do not reach. Neither probe needs a token.
 `GET /v1/status` gives one node's own view, in which `now_s` is the agreed time unless `clock_agreed` is false.
+
+## Metrics by subject
+
+| To watch | Metrics |
+|---|---|
+| The deadline | `vicinal_newest_window_age_seconds`, which must stay under the window's length plus 15; `vicinal_wait_seconds`, `vicinal_publish_delay_seconds`, `vicinal_grace_seconds` |
+| Replicas | `vicinal_majority`, `vicinal_readable`, `vicinal_caught_up`, `vicinal_under_replicated_cells`, `vicinal_archive_lag_seconds` |
+| Trouble | `vicinal_problems`, `vicinal_cause`, `vicinal_peer_up`, `vicinal_hubs_in_trouble` |
+| Gateways | `vicinal_silent_gateways`, `vicinal_gateways_with_notices`, `vicinal_gateway_backlog_reports` |
+| Bounds | `vicinal_coverage_ratio`, `vicinal_coverage_target_ratio` |
+| Districts' newest `mean`, `lo` and `hi`, at 95% | `vicinal_district_temperature_celsius` and so on |
+| Alerts | `vicinal_alert_level` (0 none, 1 warning, 2 alert), `vicinal_receiver_up` |
+| Overload | `vicinal_connections_shed_total`, `vicinal_read_lag_seconds` |

@@ -51,3 +51,12 @@ If the nodes no longer have an outage that was told, as after a restore, it is r
 `outage_ended`, whose `outage` has only the `id` and the `state` `withdrawn`. After a restore or rebuild no node may know that id, so
 a webhook also gets one `outages_restored`, with the ids that are `open` in place of `outage`. End every other outage that began by
 its `time`. An outage from before that the nodes still have is told again, under new keys. A gateway that is still silent is in that, or in a new one.
+
+## The order of repair, measured
+
+In 36 replays of cities with 100 to 800 gateways, repairing the first tenth of the silent ones in this order took away 41% of the width. The best order took 44%,
+and a random one 21% (`python -m benchmarks.outages.order --seed 11000`). The worst run had 52% of the best gain, and `gain` overstates most when a front or a plume crosses the outage.
+
+## What-if, measured
+
+In 12 replays, nine in ten widths were 0.60 to 1.19 times those of a real outage (`python -m benchmarks.outages.whatif --seed 12000`).

@@ -73,3 +73,13 @@ One window cannot judge a daily rule, or one that is outside its hours, so those
 For 40,000 sensors on a busy machine, over a run with a substation outage (`python benchmarks/places.py`), 10,000 places raised the
 CPU time of a window from 203 to 235 ms on average, and from 40 to about 60 ms in the quietest windows. They added 100 kB to each
 block, or 135 kB in the outage.
+
+## What places cost
+
+For 40,000 sensors on a busy machine, 10,000 places raised a window's mean CPU time from 203 to 235 ms, and added 100 to 135 kB to each block
+(`python benchmarks/places.py`). [Performance](../../docs/performance.md#reads) has the cost of points.
+
+## Where a spot's bound comes from
+
+The value is estimated from the cell's 24 nearest sensors. Its bound comes from hiding real sensors and estimating them
+likewise, so it allows for such things as a device's bias or a street's traffic.

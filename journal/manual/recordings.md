@@ -85,3 +85,27 @@ mine = scenario.world.readings(scenario.city.members[0], scenario.start_s, 10)  
 first = next(scenario.windows(Timing()))  # .window, .truth, .dropped
 covariance = scenario.world.covariance(0, distance_m=300.0, lag_s=10.0, seconds=10)  # only in "gaussian"
 ```
+
+## The scenarios
+
+| Scenario | What happens |
+|---|---|
+| `calm` | Nothing fails |
+| `substation` | The outage alone |
+| `front` | A weather front crosses the outage |
+| `scattered` | Instead, 5% of the gateways fail all over the city |
+| `radio` | Instead, readings are lost in bursts, and gateways come and go |
+| `blackout` | Half the city is silent for most of an hour |
+| `upwind`, `inside` | A fire starts just upwind of the outage, or in its middle |
+| `faulty` | A tenth of the live sensors around the outage freeze, stick or spike |
+| `cold` | The outage begins 30 s after the first reading |
+| `long` | The outage takes most of four hours |
+| `unseen` | Some sensors never report |
+| `heat`, `smoke` | Heat or PM2.5 builds over four hours, and then clears |
+| `gaussian` | The field is purely Gaussian, with a known covariance |
+| `national` | A country of 100 counties, whose `--devices` send every 60 to 300 s. Replay it with `--period` equal to `--window` |
+
+## The remote district
+
+From 16 gateways up, the
+district `d-remote` lies 5 km beyond its edge.

@@ -42,3 +42,28 @@ scores another method's plain arrays.
 
 that window. Results for which the recording lacks readings are left out. If the file has a result only as a revision,
 its first estimate cannot be scored, and `score` says so.
+
+## Options
+
+`--help` also lists `--confidence`, `--likely` and `--cell-sensors`.
+
+| Option | Meaning |
+|---|---|
+| `--window`, `--period` | The seconds in a window and between readings, 10 and 1 by default. A long recording that they would leave almost empty is refused |
+| `--alerts FILE.parquet` | Also writes each rule's `level` (`none`, `warning` or `alert`), verdict and average, for each window and district |
+| `--places FILE`, `--places-out FILE.parquet` | Also writes the results of [places](../../docs/places.md) |
+| `--repairs FILE.csv`, `--repairs-at TIME` | Also writes the [order of repair](../../docs/outages.md#the-order-of-repair) in the last window that had closed then: `rank`, `gateway_id`, `gain`, and how many verdicts it `settles` |
+
+| Option | Meaning |
+|---|---|
+| `--window`, `--period` | By default from the Parquet metadata (`vicinal.window_s`, `vicinal.period_s`) or the rows. Averages alone do not show the period |
+| `--shift SECONDS` | How much later the results are than the recording, as after `feed` |
+| `--from`, `--to` | Judges only the windows that start in this range |
+| `--partial` | The file is a sample, so skips `complete`, `late_replaces` and `nothing_lost` |
+| `--json` | Prints one object with `windows`, `results`, `scores` and `broken` |
+
+## Subsets
+
+Scores are given for each phase, and for these subsets: `all` first-published results, `silent` ones with no reading,
+`mostly_dark` districts with under half their readings, sensors `far` (over two gateway spacings) from a live one, and `revised`
+versions. A `!` marks one whose coverage falls short.

@@ -62,3 +62,8 @@ quarters of the hours are known. Their bounds allow for every hour that may be t
 
 Hours, days, months and years follow the clock of `tz`, also where that is half an hour off. A period holds the windows that start in it, and `window_start` and `window_end` give their extent. A step that is shorter
 than the window is refused.
+
+## What screening believes
+
+A grill beside one sensor looks like a fault. A fault
+across four gateways, or fewer in a small network or among microphones, looks like a fire. Unless it is gross, it is believed, and can raise an alert. A peak amid raised neighbours is believed too.

@@ -42,3 +42,21 @@ for gives the seed another schedule.
 
 A schedule on three nodes takes about 40 s of one quiet core, which is 8 times faster than real time. On a busy machine, allow 75 s for the
 average seed. [The journal](../whole-simulation.md) has each run, the earlier bugs that it finds and misses, and the new ones.
+
+## What a schedule draws
+
+A **schedule** is four minutes of a city of six gateways, with about ten faults, and takes 40 to 75 s of one core. Its seed also draws the site, which may have
+spares, zones, two cells, an archive, partners' sensors or an upgrade under way. It adds overlapping faults, and power cuts that lose or tear whatever was not synced.
+A traceback in any log also fails a schedule.
+
+Printing takes no simulated time, so you
+can add it to the code and replay the same failure.
+
+## Short races
+
+Races of a few milliseconds are found sooner by [the protocol's own
+simulations](../../docs/chaos.md#checks-of-the-protocol), which aim their faults.
+
+## Mutants
+
+`--mutants` takes out the fixes of earlier bugs, and tries to find each.

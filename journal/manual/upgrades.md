@@ -56,3 +56,8 @@ disks, and rolls them again. Gateways keep falling silent meanwhile. Three runs 
 | Slowest window | 4.9 s. Nine of 72 took over 3 s, and each run's median was 1.6 to 1.7 s |
 | Acknowledged reports lost; reads that failed on two nodes; late alerts | None, in 35,000 reads |
 | Webhook messages that came twice, under one key | None of 1,145 |
+
+## A rolling restart, measured
+
+In 60 restarts of six nodes with 400 gateways on ten cores (three runs of `python -m benchmarks.recovery.rolls --minutes 4`), no acknowledged
+report was lost and no alert was late. The slowest window took 4.9 s, and a node was safe to stop again within 6.3 s of its start.
