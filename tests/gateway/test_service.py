@@ -67,7 +67,11 @@ def test_it_leaves_a_paused_and_a_dead_replica_and_drifts_back(play):
 
 def test_it_opens_no_second_connection_to_a_crowded_centre_unless_it_loses_its_first(play, monkeypatch):
     """A busy machine must not make it give up on an answer."""
-    monkeypatch.setattr(sender, "first_good", lambda *arguments: first_good(*arguments[:-1], 20.0))
+
+    def patiently(tasks, attempts, good, stagger_s=0.0, patience_s=None):
+        return first_good(tasks, attempts, good, stagger_s, patience_s and 20.0)
+
+    monkeypatch.setattr(sender, "first_good", patiently)
 
     async def story(centre):
         first, second, third = centre.replicas

@@ -34,6 +34,7 @@ CHOICES = {
     SPOT: "cannot be called safe.*95% bound.*smoke undecided",
     f"place={SCHOOL}": "95% bound.*school.*7 windows",
 }
+LIVE_ONLY = re.compile(r"No backlog is known\.|Check for silence and drift")
 
 
 def at(second, known="then"):
@@ -64,7 +65,7 @@ def test_known_then_has_every_panel_as_it_was_live_though_late_data_brings_a_sus
         for choice, sign in choices.items():
             page.goto(f"{town.rig.url('n1')}/#{choice}")
             expect(page.locator("#detail")).to_contain_text(re.compile(sign, re.DOTALL))
-            panels[choice] = page.locator("#detail").text_content().replace("No backlog is known.", "")
+            panels[choice] = LIVE_ONLY.sub("", page.locator("#detail").text_content())
 
         town.publish(4)
         for window in range(W + 2, W + 7):
