@@ -108,6 +108,21 @@ class _Connection(asyncio.Protocol):
             self.transport.write(data)
 
 
+class InFlight:
+    """How many messages the broker lets go unacknowledged, as far as a connection's commits show."""
+
+    def __init__(self) -> None:
+        self._most, self._lately = 0, deque[int](maxlen=40)
+
+    def note(self, owed: int) -> None:
+        self._most = max(self._most, owed)
+        self._lately.append(owed)
+
+    def low_limit(self) -> int:
+        """0 if none shows. A limit is reached again and again, unlike the burst after a stall of the hub."""
+        return self._most if self._most <= FEW_IN_FLIGHT and self._lately.count(self._most) >= 5 else 0
+
+
 class Session:
     def __init__(
         self,
@@ -134,7 +149,7 @@ class Session:
         self._sealed: tuple[_Connection | None, list[int]] = None, []
         self._is_first = core.is_new
         self._hangups = {_STATES: 0, _TICKS: 0}
-        self._most_owed = self._overflows = 0
+        self._in_flight, self._overflows = InFlight(), 0
         self.trouble = f"it has not reached the MQTT broker at {self._address} yet"
         """Why it hears nothing."""
 
@@ -213,7 +228,7 @@ class Session:
 
     async def _hold(self, connection: _Connection) -> None:
         self._connection, self._asked = connection, set[int]()
-        self._unanswered, self._unconfirmed, self._most_owed = list[int](), 0, 0
+        self._unanswered, self._unconfirmed, self._in_flight = list[int](), 0, InFlight()
         self._fail("has yet to grant the subscription")
         self._wake()
         try:
@@ -293,8 +308,8 @@ class Session:
         is_behind = now.is_proved and stream.reached_s(now) < now.wall_s - BEHIND_S
         has_overflowed, self._overflows = stream.ticks.overflows > self._overflows, stream.ticks.overflows
         is_settled = now.awake_s > opened_s + TICKLESS_S
-        if is_settled and (is_behind or has_overflowed) and 0 < self._most_owed <= FEW_IN_FLIGHT:
-            text = f"lets only {self._most_owed} messages be in flight by MQTT {connection.version.name}"
+        if is_settled and (is_behind or has_overflowed) and (limit := self._in_flight.low_limit()):
+            text = f"lets only {limit} messages be in flight by MQTT {connection.version.name}"
             notices.tell(
                 f"{self.name} flight", f"{start} {text}, which holds this hub back; raise that limit"
             )
@@ -358,7 +373,7 @@ class Session:
 
     def committed(self) -> None:
         connection, numbers = self._sealed
-        self._most_owed = max(self._most_owed, len(numbers) + len(self._owed))
+        self._in_flight.note(len(numbers) + len(self._owed))
         if connection:
             connection.write(packets.acknowledgements(numbers))
 
