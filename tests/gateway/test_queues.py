@@ -6,6 +6,7 @@ import json
 import os
 import threading
 import time
+from collections import Counter
 
 import pytest
 import uvloop
@@ -22,6 +23,7 @@ from vicinal.gateway.inputs.mqtt_link import Link
 from vicinal.gateway.inputs.prober import Prober
 from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.queues import Queue, Queues
+from vicinal.gateway.notices import Tally
 
 pytestmark = pytest.mark.live
 
@@ -141,7 +143,14 @@ def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_m
 ):
     """It has no MQTT 5 either, so on a busy topic nothing can show that its queue is empty."""
     monkeypatch.setattr(queue_watch, "UNPROVED_S", 1.0)
-    refused = []
+    refused, undated, add = [], Counter(), Tally.add
+
+    def count_by_topic(tally, event, topic="", count=1, lost=True):
+        if event == "undated":
+            undated[topic] += count
+        add(tally, event, topic, count, lost)
+
+    monkeypatch.setattr(Tally, "add", count_by_topic)
 
     async def carry(reader, writer):
         with contextlib.suppress(OSError), contextlib.closing(writer):
@@ -160,12 +169,13 @@ def test_a_broker_that_hangs_up_on_marks_keeps_the_session_and_gets_no_reading_m
             url = f"mqtt://127.0.0.1:{server.sockets[0].getsockname()[1]}/city/g/#"
             async with gateway_of(centre, url=url) as core:
                 await subscribed(broker, core)
-            broker.publish("city/g/a", *[[{"n": f"s00{k % 6}", "v": 9}] for k in range(200)])
+            broker.publish("city/g/queued", *[[{"n": f"s00{k % 6}", "v": 9}] for k in range(200)])
             await asyncio.sleep(1)  # Their window ends.
             async with gateway_of(centre, url=url) as core:
                 with busy(broker, 60):
                     await until(lambda: "vicinal/marks/#" in core.notices.current().get("marks", ""))
-                assert not values and core.counters["undated"] >= 200
+                    await until(lambda: undated["city/g/queued"] >= 200)
+                assert not values and undated["city/g/queued"] == 200
                 await until(lambda: "marks" not in core.notices.current())
                 await asyncio.to_thread(broker.publish, "city/g/a", [{"n": "s000", "v": 21}])
                 await until(lambda: [21] in values.values())

@@ -268,7 +268,14 @@ def test_readings_that_a_late_edit_came_too_late_for_are_not_acknowledged(tmp_pa
     lone = Lone(tmp_path / "site", monkeypatch)
     old = GatewayFile.load(lone.site.path, gateway := lone.site.plans[0].cells[0].gateways[0])
     rows = rows_of(lone.site.newest.city)
-    outcomes_of(lone, old, [])
+
+    async def publish_twice():
+        """After a slow start, the first window that it publishes has none before it."""
+        async with lone.running():
+            await lone.publishes()
+            await lone.publishes()
+
+    asyncio.run(publish_twice())
     published = lone.extent()[1] - 1
     decide(lone.site, published, city_of(rows | {"added": rows[old.roster.sensors[0]]}))
     enrolment.update_gateways(lone.site)
