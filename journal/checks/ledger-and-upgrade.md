@@ -35,7 +35,7 @@ all nodes are restored twice: from new backups, and from the old ones. Each must
 **What the judge excuses.** Deadlines are not checked from a fault of two nodes, a retraction or a restore until all nodes are safe to stop again, so the 30 s after a majority's return are not checked. Two gateways may
 lose their disks, and what they had confirmed before that need not count, though no revision may lose a reading. An undated message may count in any window in which it was on its way, once. If over 13 readings
 may be in one result, its mean is not judged. Hours, places, corrections and outages are not read. Disks of nodes are in memory, so nothing tests a sync. Datagrams are not repeated or reordered,
-since this machine's kernel has no `netem`. `tests/chaos/test_ledger_judge.py` shows that the judge names 13 spoiled records.
+since this machine's kernel has no `netem`. `tests/chaos/test_ledger_judge.py` shows that the judge names what spoiled records break.
 
 ## Runs
 
@@ -51,6 +51,45 @@ They shared five cores, two or three at a time. The rigs were written during the
 | `upgrade`, 1 | 71cf2454 | **Failed,** by the rig (change 3). All else held, both restores included |
 | `failures`, 3 | d3de42da | **Failed,** by the rig (changes 4 and 5). All else held |
 | `upgrade`, 2 | 9ec00e8b | **Stopped:** the rig could not fill a disk in one step while the node wrote, and its reader asked for a history that ended before it began |
+| `failures`, 4 | 9ec00e8b | **Failed,** by the same two faults of the rig. Beside three other runs and the test suite, its senders also fell 85 s behind. 23 of 50 windows then reached its readers late, and bounds held 84% of a truth that was not sent in time |
+| `upgrade`, 2 | 6f6ecc8d | **Failed: one version had two values** after the second restore, in 6,636 rows, and 83 went back. See find 3 |
+| `failures`, 4 | 5d3b6e4b | Passed, with 83 faults and 21 edits, also under the judge's stricter checks |
+| `upgrade`, 2 | 8c85b0e4 | Passed. `apply` refused once for want of the floor, so the run met the fix |
+
+## The final runs
+
+Both were of be1baf42 with fresh seeds, side by side, **and both failed.** The machine was not idle: the test suite shared their cores, and the load on its 32 was 75 to 145. Neither was run again.
+
+| | `failures`, 7401 | `upgrade`, 7402 |
+|---|---|---|
+| Faults, edits | 85, 17 | 34, 16 |
+| Wait: median, worst | 1.0 s, 5.5 s | 0.6 s, 4.5 s |
+| Bounds held | 9,928 of 9,967 | 2,965 of 2,970 |
+| Live sensors that were first estimated | 0 of 26,253 | 0 of 8,924 |
+| **Results that lacked a confirmed reading at the audit** | **36 of 324,471** | **207 of 27,318,** of which 141 should have been exact |
+| **Results that SQL lacked, or had in an older version** | **1,538 of 9,499** | **60 of 1,215** |
+| Every other check | Held | Held, both restores included |
+
+Every case that was looked at is late data for an hour that the archive had evicted, and is a delay. In `failures`, a reading that was confirmed at 10:21:00 counted at 10:25:04, two minutes after the last fault, and the second audit
+lacked none. In `upgrade`, the two that were followed counted after about three minutes. The audit allows a minute after the last fault. The guarantees give late data no deadline, but the archive's page says "at once".
+The archiver brings such hours back and uploads them, at the lowest priority, so crowded cores are the probable cause. **That was not shown.** It is among the known issues, with no failing test.
+
+## Finds
+
+1. **A new site on bundles stopped when its first caller was a hub,** and waited for `vicinal apply`. Nodes took the hub's schedule for a sign that the site had run before. Mended by 2608e8ac.
+2. **A keyed post counted twice** if two nodes restarted in turn while the hubs were cut apart. Mended by 2608e8ac. It still does if those nodes lose their disks, which is a known issue.
+3. **`apply` exited 0 after a restore without the edit that raises versions,** if a replica had yet to start or the nodes took over 20 s. A second loss then used those versions again. It now fails until the folder has
+   that edit, or says so if it has made a change. The tester wrote this fix (681d897c, 2a05e1b0). The author of the floors read the first commit, and the second closes the two gaps that they named, with no test of its own.
+4. A hub that restarts out of the nodes' reach answers 422 for a new device that its twin takes. That breaks no promise, and is not mended.
+
+## Tried by hand, once each, and sound
+
+- **Edits by row** (5d3b6e4b): 47 random edits from two folders, with several kinds to an id, labels, gains, periods, mutes, recuts and wiped nodes. The lists of both folders, an old copy and every node, and 140 exported windows, agreed with a model.
+- **`publish`** (710f1f41, 5d3b6e4b): its Parquet agreed with the API's hours after late data, edits, the hour of two recuts, a retraction and a restore of all nodes, and with a folder written afresh. S3, the page and a kill were not tried.
+- **The desk** (9ec00e8b): 65 requests each took effect once, while the clerk was killed 38 times, the desk 16 and nodes 10, and the store was paused 13 times. Amendments, forms and a real provider were not tried.
+- **Datagrams** (710f1f41): nodes bound to all addresses of IPv4 and of IPv6 took them, and 34,000 malformed ones on each site cost no window.
+
+Twelve gateways do not reach the code that only large sites use, so these rigs say nothing of a national failover.
 
 ## Changes to the checks after a failure
 
@@ -59,3 +98,6 @@ They shared five cores, two or three at a time. The rigs were written during the
 3. Senders repeated undated posts that had been refused. Such a repeat rightly counts at its own arrival. Only confirmed posts are now repeated.
 4. With nine possible readings, a wrong set could fit a mean by chance. The tolerance went from 2e-6 to 3e-7, and a reading counts twice only if every fitting set of two windows has it.
 5. A listed sensor's reading could never get 422. A gateway that was down during an edit refuses it by name until it hears the nodes, which the guarantees allow. Dated readings are now sent again for 55 s, and must be taken. An undated one may stay refused.
+
+A second reader accepted all five, and named five holes, which 90c5fd85 closed before the final runs. A record that is judged again can no longer pass with nothing checked, nor one with over 2% of its results unjudged.
+A hub's partial mean must fit its readings, an older version passes only after a raise of 1,000,000, and tests show a post that counts twice or never.
