@@ -15,7 +15,7 @@ Chaos now also reads points, one for every 20 other reads. They must be well for
 They made two loaded tests fail:
 
 - `tests/live/test_upgrade.py` was wrong. Release 0.1.0 has no `/v1/point`, so a node's 404 for a point is now passed over until its old process has stopped.
-- `tests/chaos/test_rolls.py` found that level 4's release gives a point other bounds than the one before, with the same mean. Keeping the old interpolator for older blocks would publish bounds that are known to be too narrow, so the difference stays, as a stated exception in `core/levels.py` and a known issue. **The checker was changed after that failure:** it now records which release each node runs, compares whole rows within a release and means between the two, and passes over an old release's 400 or 404 for a point, which had failed the simulated upgrades from levels 1 and 2.
+- `tests/chaos/test_rolls.py` found that level 4's release gives a point other bounds than the one before, with the same mean. Keeping the old interpolator for older blocks would publish bounds that are known to be too narrow, so the difference stays, as a stated exception in `core/levels.py` and a known issue. **The checker was changed after that failure:** it now records which release each node runs, compares whole rows within a release and means between the two, and passes over the 400 or 404 of a release below level 3 for a point, which had failed the simulated upgrades from levels 1 and 2.
 
 Points' bounds are not held to the truth. They draw on a random stream of their own, but they shift the timing of old seeds in the whole simulation.
 

@@ -64,6 +64,8 @@ def test_only_a_node_on_an_old_release_may_lack_points_or_give_other_bounds(
 ):
     ask(record := faultless(), "n1", WINDOW, WINDOW)
     ask(record, node, WINDOW, WINDOW, **more)
-    old = ("n2", START_S, True)
-    assert broken(record, starts=[old, ("n2", CLOSE_S + 9, False)]) == by_old_release
-    assert broken(record, starts=[old, ("n2", CLOSE_S, False)]) == once_upgraded
+    old = ("n2", START_S, 2)
+    assert broken(record, starts=[old, ("n2", CLOSE_S + 9, 0)]) == by_old_release
+    assert broken(record, starts=[old, ("n2", CLOSE_S, 0)]) == once_upgraded
+    if "status" in more:
+        assert broken(record, starts=[("n2", START_S, 3)]) == once_upgraded

@@ -218,7 +218,7 @@ class Cluster(Field):
     def note_start(self, node: str) -> None:
         if (starts := load_starts(self.records)) or self.outdated:
             self.records.mkdir(parents=True, exist_ok=True)
-            starts.append((node, time.time(), node in self.outdated))
+            starts.append((node, time.time(), self.site.level if node in self.outdated else 0))
             (self.records / STARTS).write_bytes(msgspec.json.encode(starts))
 
     def revive(self) -> list[str]:

@@ -155,10 +155,10 @@ def load_joined(folder: Path) -> dict[str, float]:
     return msgspec.json.decode(path.read_bytes(), type=dict[str, float]) if path.exists() else {}
 
 
-def load_starts(folder: Path) -> list[tuple[str, float, bool]]:
-    """If nodes began on an old release: each start's node and time, and whether it was on that release."""
+def load_starts(folder: Path) -> list[tuple[str, float, int]]:
+    """If nodes began on an old release: each start's node and time, and that release's level or else zero."""
     path = folder / STARTS
-    return msgspec.json.decode(path.read_bytes(), type=list[tuple[str, float, bool]]) if path.exists() else []
+    return msgspec.json.decode(path.read_bytes(), type=list[tuple[str, float, int]]) if path.exists() else []
 
 
 def load_received(folder: Path) -> list[Received]:

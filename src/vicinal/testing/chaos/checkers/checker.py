@@ -73,7 +73,7 @@ class History:
     parts: Mapping[str, int] | None = None
     """`parts_of` the site. By default it is all one."""
     joined_s: Mapping[str, float] = field(default_factory=dict)
-    starts: Sequence[tuple[str, float, bool]] = ()
+    starts: Sequence[tuple[str, float, int]] = ()
     """See `history.load_starts`."""
     rules: Sequence[Rule] = ()
     received: Sequence[Received] = ()

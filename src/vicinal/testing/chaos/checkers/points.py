@@ -14,7 +14,7 @@ from vicinal.testing.chaos.checkers.parts import Held
 from vicinal.testing.chaos.checkers.verdict import Findings, Promise
 from vicinal.testing.readers.log import Ask, Read
 
-Starts = Sequence[tuple[str, float, bool]]
+Starts = Sequence[tuple[str, float, int]]
 
 
 class _Row(msgspec.Struct):
@@ -35,14 +35,15 @@ class _Answer(msgspec.Struct):
     results: list[_Row]
 
 
-def _is_by_old_release(read: Read, starts: Starts) -> bool:
-    own = [(at_s, is_old) for node, at_s, is_old in starts if node == read.node and at_s <= read.done_s]
-    return max(own, default=(0.0, False))[1]
+def _old_level(read: Read, starts: Starts) -> int:
+    """That of the release which answered, or zero if it was this one."""
+    own = [(at_s, level) for node, at_s, level in starts if node == read.node and at_s <= read.done_s]
+    return max(own, default=(0.0, 0))[1]
 
 
 def is_unknown_route(read: Read, starts: Starts) -> bool:
-    """Releases before 0.4.0.dev2 have no points, or no first view of them."""
-    return read.ask is Ask.POINT and read.status in (400, 404) and _is_by_old_release(read, starts)
+    """Releases below level 3 have no points, or no first view of them."""
+    return read.ask is Ask.POINT and read.status in (400, 404) and 0 < _old_level(read, starts) < 3
 
 
 def _means(rows: list[_Row]) -> list[tuple[datetime, str, float | None]]:
@@ -76,7 +77,7 @@ def check_points(
         elif timing.close_s(max(windows)) > read.done_s + early_s:
             findings.broke(Promise.CLOSED, f"{read} gave {rows}")
         elif any(read.windows):
-            is_old = _is_by_old_release(read, starts)
+            is_old = bool(_old_level(read, starts))
             first = firsts.setdefault((read.path, is_old), (read, rows))
             other = firsts.get((read.path, not is_old), first)
             if (
