@@ -161,6 +161,11 @@ Passing over the late original was then thought through, and not built:
 
 The mend that keeps a report a function of the set is to report the later window again without the copy. That needs a report of no readings to outrank one of some, which `received_counts` forbids, and an exact value to become an estimate.
 
+## A list that may be old
+
+A hub with no node in reach answered 422 to a device that had been listed meanwhile, and its sender gave up. Now 422 needs a node to have confirmed the list within 8 s. Otherwise the whole post gets 503,
+since its other readings could count twice when it came again. MQTT messages were already held until a node confirms the list.
+
 ## A new site
 
 A hub named a schedule as soon as it had the list. Nodes on bundles took that for a hub that had reported before, and so waited for `apply`. `vicinal up` hid it. A tester (a model) found it.
@@ -191,5 +196,4 @@ Runs had four cores of a busy machine for everything.
 - Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
 - Two expected failures in `test_twins.py`, for a cluster of brokers. A junior could file a stretch only once its senior's checksum agrees, and otherwise name what the senior's readings lack.
 - A plain old copy of a node's disk does not know that it lacks keys.
-- A hub that restarts with no node in reach answers 422 for a device that only its twin's list has, where 503 would keep the reading.
 - No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

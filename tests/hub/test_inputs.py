@@ -66,6 +66,16 @@ def test_a_returning_hub_with_an_old_list_withholds_nothing_that_its_twin_has_da
     assert world.means() == {("new", 2): 5} and not hub.uncounted
 
 
+def test_a_post_that_names_an_unknown_device_is_refused_whole_while_the_list_may_be_old():
+    world, answers = world_of(hubs=1), []
+    (hub,) = world.hubs.values()
+    hub.core.posting.is_list_confirmed = False
+    hub.post(b"[%b,%b]" % (message("d0", pm25=5), message("new", pm25=6)), answers)
+    hub.post(message("d1", pm25=7), answers)
+    world.run(4)
+    assert [each[:2] for each in answers] == [(503, 0), (202, 1)] and world.means() == {("d1", 1): 7}
+
+
 def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():
     world, answers = world_of(), []
     for payload in (

@@ -18,6 +18,7 @@ from vicinal.hub.twins import SILENCE_S, Twin
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
 UNWITNESSED = "it has no time, and neither the other hubs nor the nodes confirm its key; send it again"
+OLD_LIST = "it names a device that the hub does not know, and no node confirms the hub's list; send it again"
 SHUT_OUT = "the nodes refuse this hub, and no other hub answers it; post to another, and renew its bundle"
 
 Reply = Callable[[int, int, Sequence[str]], None]
@@ -58,6 +59,8 @@ class Posting:
         """Those that are yet to be read."""
         self.is_shut_out = False
         """Whether the nodes refuse this hub, so that what is on its disk alone would never count."""
+        self.is_list_confirmed = True
+        """Whether a node has just called its lists the newest, so that a device they lack is not listed."""
         self._open, self._sealed = _Round(), _Round()
         self._unconfirmed: deque[_Round] = deque()
         self.unwitnessed: list[Post] = []
@@ -70,7 +73,10 @@ class Posting:
 
     def _take(self, source: Input, posts: list[Post], now: Now) -> None:
         outcome = source.read([""] * len(posts), [post.payload for post in posts], now.wall_s)
-        heard, problems, others = outcome.heard, outcome.problems, set[int]()
+        heard, problems = outcome.heard, outcome.problems
+        if others := set() if self.is_list_confirmed else outcome.strangers:
+            _refuse([posts[at].reply for at in sorted(others)], OLD_LIST)
+            heard = heard.at(~np.isin(heard.message, list(others)))
         times_ms = np.zeros(len(posts), np.int64)
         timeless = np.unique(heard.message[~heard.dated]).tolist()
         if source.settings.undated == "withhold":
@@ -79,8 +85,8 @@ class Posting:
                 problems.setdefault(at, []).append("readings have no time, and inputs.toml asks for one")
         else:
             times_ms[timeless] = [self._time_ms(posts[at], now) for at in timeless]
-            if others := {at for at in timeless if not times_ms[at]}:
-                heard = heard.at(~np.isin(heard.message, list(others)))
+            if undated := {at for at in timeless if not times_ms[at]}:
+                heard, others = heard.at(~np.isin(heard.message, list(undated))), others | undated
         heard = heard.timed(times_ms)
         counts = self._file(heard, problems, len(posts), now)
         for at, post in enumerate(posts):

@@ -126,6 +126,8 @@ class Running:
         if self.is_alone and not was_alone:
             self._uplink.ask_all()
         self.core.posting.is_shut_out = self._uplink.is_shut_out
+        number = self.core.filing.lists.given.number
+        self.core.posting.is_list_confirmed = self._uplink.confirms(number, self.now().wall_s)
 
     async def _read_brokers(self, until_s: float) -> int:
         """After a start, a twin's memory of LoRaWAN frames must come first."""

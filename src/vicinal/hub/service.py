@@ -94,7 +94,7 @@ class Hub:
         while not self._uplink.confirmed[0] and time.monotonic() < until_s:
             if not self._uplink.ahead.empty():
                 with suppress(Unavailable):
-                    await self._nodes.refresh(self._uplink.ahead.get_nowait())
+                    await self._uplink.refresh()
                     return
             await asyncio.sleep(0.02)
 
@@ -107,7 +107,7 @@ class Hub:
     async def _follow_lists(self) -> None:
         while True:
             try:
-                given = await self._nodes.refresh(await self._uplink.ahead.get())
+                given = await self._uplink.refresh()
                 if given.terms is self._lists.given.terms:
                     self._lists.given = given
                 else:

@@ -13,6 +13,7 @@ import msgspec
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
+from vicinal.core.sensors.hub_list import HubLists
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.clock import HubClock
 from vicinal.hub.nodes import Nodes, ShutOut
@@ -69,6 +70,18 @@ class Uplink:
         for node in self._nodes.names:
             self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
 
+    async def refresh(self) -> HubLists:
+        """Waits for a node that is `ahead`, and takes up its lists. Raises `Unavailable`."""
+        node = await self.ahead.get()
+        asked_s = self._clock.now().wall_s
+        lists = await self._nodes.refresh(node)
+        self.confirmed = lists.number, asked_s
+        return lists
+
+    def confirms(self, number: int, now_s: float) -> bool:
+        """Whether a node has lately called the lists of this number the newest."""
+        return self.confirmed[0] == number and self.confirmed[1] > now_s - 2 * BEAT_S
+
     async def run(self) -> None:
         """Each node has its own orders, so each is asked in turn."""
         asking: dict[str, asyncio.Task[Receipt]] = {}
@@ -107,12 +120,12 @@ class Uplink:
         return receipt
 
     def _follow(self, node: str, receipt: Receipt, sent_s: float) -> None:
-        if not self._nodes.is_behind(receipt):
-            self.confirmed = (
-                (receipt.plan, sent_s) if receipt.plan == self._nodes.lists.number else self.confirmed
-            )
-        elif not self.ahead.full():
-            self.ahead.put_nowait(node)
+        if self._nodes.is_behind(receipt):
+            self.confirmed = 0, -math.inf
+            if not self.ahead.full():
+                self.ahead.put_nowait(node)
+        elif receipt.plan == self._nodes.lists.number:
+            self.confirmed = receipt.plan, sent_s
         self.resends.update(filter(None, [receipt.resend]))
         self.retractions.update(receipt.retractions)
         if Outcome.RETRY in receipt.outcomes:
