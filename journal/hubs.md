@@ -112,7 +112,9 @@ A hub cannot tell a dead twin from one that is cut off and taking the same post,
 
 A hub takes the nodes' time only if it knows of no earlier proposal, since twins that are in touch decide on the earliest. With three hubs *all* twins must have a proposal,
 or two in touch and a third with the nodes would share no witness. The first version kept keys in the nodes' memory. A tester (a model) restarted two nodes in turn during a cut, and a post counted twice, so they are now in a file.
-It is not synced: a cut together with a power cut of most nodes is two faults. A node whose disk is younger than the cut abstains, unless its first caller was a new hub, or a new site with one hub up would refuse keys for 15 minutes.
+No node can tell that file from an old copy of it, and it is not synced. So a node that has started since the cut gives the keys that it has, and abstains on others for their 15 minutes.
+The price is 503 for new keys after most nodes restart while a hub is away. Catching up from peers would shorten that, and is not built.
+A node trusts itself at once only if its disk's first caller is a new hub, or a new site with one hub up would refuse keys for 15 minutes.
 
 ## When a post came
 
@@ -195,5 +197,4 @@ Runs had four cores of a busy machine for everything.
 - `replay` makes groups' reports with `Aggregator`.
 - Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
 - Two expected failures in `test_twins.py`, for a cluster of brokers. A junior could file a stretch only once its senior's checksum agrees, and otherwise name what the senior's readings lack.
-- A plain old copy of a node's disk does not know that it lacks keys.
 - No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

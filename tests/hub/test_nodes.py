@@ -19,6 +19,7 @@ from vicinal.core.reports.report import Batch, Outcome, Withheld
 from vicinal.core.sensors.grouping import grouped
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.hub.nodes import Nodes
+from vicinal.node.ingest import witnessed_keys
 from vicinal.site import paths
 from vicinal.site.hub_file import HubFile
 from vicinal.site.hub_index import lists_of
@@ -171,7 +172,7 @@ def test_a_hub_with_no_list_waits_for_one_and_knows_its_twin_until_that_is_revok
     assert hub.run(caller_with(files["h2"].client_context())) is None
 
 
-def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outlast_a_nodes_restart(
+def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_a_restarted_node_gives_only_its_keys(
     world, tmp_path
 ):
     tier, hub, _ = world
@@ -200,10 +201,15 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_its_keys_outl
 
     now_ms = round(1000 * time.time())
     assert hub.run(witness({2**64 - 1: now_ms, 3: now_ms - 10**6}))
+    keys = tier.site.data_dir("n1") / witnessed_keys.NAME
+    old = keys.read_bytes()
+    assert hub.run(witness({5: now_ms})) == {5: now_ms}
     tier.kill("n1")
+    keys.write_bytes(old)
     tier.start("n1")
     later = dict.fromkeys([2**64 - 1, 3, 5], now_ms + 9)
-    assert until(lambda: hub.run(witness(later))) == later | {2**64 - 1: now_ms}
+    assert until(lambda: hub.run(witness(later))) == {2**64 - 1: now_ms}
+    assert until(lambda: hub.run(witness({3: now_ms}, apart_s=0.5))) == {3: now_ms}
 
     tier.kill("n1")
     shutil.rmtree(tier.site.data_dir("n1"))

@@ -81,7 +81,7 @@ class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
     proposals_ms: dict[int, Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]]
     """By the tag of each one's `Idempotency-Key`."""
     apart_s: float
-    """How long a twin has been out of touch. A node with a younger disk may lack keys, and gives none."""
+    """How long a twin has been out of touch. A node that has started since may lack keys, and takes none."""
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):

@@ -38,7 +38,7 @@ class HubIngest(Ingest):
 
     @cached_property
     def _post_keys(self) -> WitnessedKeys:
-        return WitnessedKeys(self._member.node.data_dir)
+        return WitnessedKeys(self._member.node.data_dir, monotonic_s() - self._member.node.booted_s)
 
     def take(self, gateway: str, body: bytes, reply: Reply, waited_s: float = 0.0) -> None:
         if (hub := hub_of(gateway)) is None:

@@ -1,8 +1,10 @@
-"""The posts' keys that a node has witnessed for hubs. They are kept on its disk, so a restart forgets none.
+"""The posts' keys that a node has witnessed for hubs. They are kept on its disk, to outlast a restart.
 
-The files are not synced, since several nodes have each key, and a post waits for this.
+That disk may be an old copy, and its files are not synced. So a node that has started since the hubs parted
+gives the keys that it has, and takes no others: it may have witnessed them before.
 """
 
+import math
 import struct
 import threading
 import time
@@ -19,28 +21,27 @@ _RECORD = struct.Struct("<Qq")
 
 
 class WitnessedKeys:
-    def __init__(self, data_dir: Path) -> None:
+    def __init__(self, data_dir: Path, up_s: float) -> None:
+        """`up_s` is how long the node has run."""
         self._recent, self._older = data_dir / NAME, data_dir / f"{NAME}.older"
-        self._since = data_dir / f"{NAME}.since"
+        self._met = data_dir / f"{NAME}.met"
         self._lock, self._asked_s = threading.Lock(), time.monotonic()
+        self._whole_since_s = self._asked_s - up_s
+        """It has every key that it has witnessed since then, by the monotonic clock."""
 
     def begin(self, is_new: bool) -> None:
-        """Notes when this disk first met a hub. If that hub is new too, no key can be older."""
+        """Notes that this disk has met a hub. If the first is new too, no key can be older."""
         with self._lock, suppress(OSError):
-            if not self._since.exists():
-                write_atomic(self._since, b"%f" % (0 if is_new else time.time()))
-
-    def _age_s(self) -> float:
-        try:
-            return time.time() - float(self._since.read_bytes())
-        except (FileNotFoundError, ValueError):
-            return 0.0
+            if not self._met.exists():
+                write_atomic(self._met, b"")
+                if is_new:
+                    self._whole_since_s = -math.inf
 
     def first_of(self, proposals_ms: dict[int, int], apart_s: float) -> dict[int, int]:
         """As `PostKeys.first_of`, for an `AskWitness`. It blocks, and raises `OSError`."""
         with self._lock:
-            if self._age_s() <= min(apart_s, MEMORY_S):
-                return {}
+            if time.monotonic() - self._whole_since_s <= min(apart_s, MEMORY_S):
+                return {tag: ms for tag in proposals_ms if (ms := self._keys.get(tag, 0))}
             if time.monotonic() > self._asked_s + MEMORY_S:
                 vars(self).pop("_keys", None)  # All are old, and a device may use a key again.
             self._asked_s = time.monotonic()
