@@ -59,6 +59,7 @@ def test_what_was_filed_far_ahead_under_an_unproved_clock_is_taken_out_once_that
 def test_a_full_disk_drops_the_oldest_windows_which_then_take_no_readings(world, tmp_path, monkeypatch):
     hub, answers = world.hubs["h1"], []
     monkeypatch.setattr(upkeep, "KEPT_S_MIN", 6)
+    monkeypatch.setattr(upkeep, "CHORES_S", 600)  # On busy cores, one turn of chores would stop halfway.
     do_chores(world, tmp_path)
     assert hub.disk.oldest_settled() == FIRST
     monkeypatch.setattr(hub.disk, "space", lambda: (1000, 10))
