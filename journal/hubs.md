@@ -168,6 +168,15 @@ The mend that keeps a report a function of the set is to report the later window
 A hub with no node in reach answered 422 to a device that had been listed meanwhile, and its sender gave up. Now 422 needs a node to have confirmed the list within 8 s. Otherwise the whole post gets 503,
 since its other readings could count twice when it came again. MQTT messages were already held until a node confirms the list.
 
+## A cluster of brokers
+
+`experiments/agreed-stretches` has a junior that files a stretch only once its senior's checksum agrees. The first reordered message then counted once. But it was left out:
+
+- With a broker that keeps one order, it failed 4 of the fault simulation's 15 seeds. Three had a first report after 1.55 to 2.15 s, where 1.5 s is allowed. One lacked a reading, for a cause that was not found.
+- It cannot be the whole mend. A junior that takes over goes by its own order, so a message that the senior dated before it died counts again. That is now an expected failure too.
+
+Checksums say that two stretches differ, and not by which messages. A whole mend must match messages themselves, across stretches and restarts, and name those that it cannot match.
+
 ## A new site
 
 A hub named a schedule as soon as it had the list. Nodes on bundles took that for a hub that had reported before, and so waited for `apply`. `vicinal up` hid it. A tester (a model) found it.
@@ -196,5 +205,5 @@ Runs had four cores of a busy machine for everything.
 - Undated messages that no hub could date cannot be released, as a gateway's can.
 - `replay` makes groups' reports with `Aggregator`.
 - Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
-- Two expected failures in `test_twins.py`, for a cluster of brokers. A junior could file a stretch only once its senior's checksum agrees, and otherwise name what the senior's readings lack.
+- Five expected failures in `test_twins.py`: two for [a copy across a close](#a-copy-across-a-close), and three for [a cluster of brokers](#a-cluster-of-brokers).
 - No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

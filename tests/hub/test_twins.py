@@ -469,6 +469,19 @@ def test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_b
     assert second.uncounted or any(device == "d0" for device, _ in world.means())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a junior takes over by its own order")
+def test_a_reordered_message_counts_once_though_the_hub_that_dated_it_dies_before_its_twin_gets_it():
+    world = world_of()
+    first, second = world.hubs.values()
+    world.run(1.5)
+    first.session.add("air/x", message("d0", pm25=5))
+    world.run(1)
+    first.kill(wipe=True)
+    second.session.add("air/x", message("d0", pm25=5))
+    world.run(20)
+    assert len(world.means()) == 1
+
+
 @pytest.mark.parametrize("messages", [30, 80])
 def test_a_short_queue_that_drops_its_oldest_while_all_hubs_are_away_is_named(messages):
     world = world_of()
