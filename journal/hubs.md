@@ -167,6 +167,7 @@ The mend that keeps a report a function of the set is to report the later window
 
 A hub with no node in reach answered 422 to a device that had been listed meanwhile, and its sender gave up. Now 422 needs a node to have confirmed the list within 8 s. Otherwise the whole post gets 503,
 since its other readings could count twice when it came again. MQTT messages were already held until a node confirms the list.
+A new kind of a known device is still passed over, which is an expected failure. Many devices always send a value that is not listed, and 503 would refuse all those whenever the nodes are away.
 
 ## A cluster of brokers
 

@@ -3,6 +3,8 @@
 import json
 import time
 
+import pytest
+
 from tests.hub.world import START_S, World, inputs_of, lists_of, message, roster
 from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
@@ -74,6 +76,19 @@ def test_a_post_that_names_an_unknown_device_is_refused_whole_while_the_list_may
     hub.post(message("d1", pm25=7), answers)
     world.run(4)
     assert [each[:2] for each in answers] == [(503, 0), (202, 1)] and world.means() == {("d1", 1): 7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only unknown devices wait for a newer list")
+def test_a_post_with_a_newly_listed_kind_counts_or_is_refused_while_the_list_may_be_old():
+    world, answers = World(lists_of(TIMING, (0, [roster("a", ["d0"], ["pm25"])])), hubs=1), []
+    (hub,) = world.hubs.values()
+    hub.core.posting.is_list_confirmed, world.nodes.is_up = False, False
+    hub.post(message("d0", pm25=5, noise=50, time=START_S), answers)
+    world.run(3)
+    hub.core.follow(lists_of(TIMING, (0, [roster("a", ["d0"], ["pm25", "noise"])])))
+    hub.core.posting.is_list_confirmed, world.nodes.is_up = True, True
+    world.run(6)
+    assert answers[0][0] == 503 or world.means("noise")
 
 
 def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():
