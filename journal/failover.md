@@ -65,6 +65,22 @@ Only the last was timed alone. It was turned on and off in alternate windows of 
 A second run on that machine **failed**, with a median of 10.7 s, a worst of 21.4 s and 15% unheard. Its gateways began 85 s late, probably because of the machine's disk, so it ran into its own cold start.
 That was not traced, and `many` was not run again there.
 
+## `many` on the quiet machine again
+
+Three runs of each in turn, by `benchmarks/scale/rows.py many --minutes 1`. These are medians, with ranges. None broke a promise.
+
+| | ec1130d2 | 85eb3062 | Target |
+|---|---|---|---|
+| Intake, core-s a window | 18.9 (17.3 to 19.7) | 9.2 (8.6 to 11.2), or 0.49 times | 0.3 times. Missed |
+| All CPU | 27.9 (26.2 to 30.1) | 17.8 (16.5 to 21.5) | |
+| Median wait | 2.43 s (2.30 to 2.70) | 2.30 s (2.02 to 2.57) | 1.3 s. Missed |
+| Worst wait | 4.60 s (3.55 to 5.82) | 4.28 s (4.04 to 4.78) | 3 s. Missed |
+| Live sensors first published unheard | 0 (0 to 0.001%) | **0.029% (0.015 to 0.137%)** | 0.1%. Missed in one run |
+| A read's 99th percentile | 0.40 s (0.13 to 0.60) | 0.11 s (0.10 to 0.13) | |
+| Nodes' memory | 7.3 GB | 5.1 GB | |
+
+So the wait at the kill is no longer worse, and neither wait is shown to be better. More live sensors are estimated than with HTTPS, in every run, as at 8622b6b5 (0 to 0.038%). That is not traced.
+
 ## Cheaper datagrams
 
 `benchmarks/scale/datagrams.py`, medians of three on a noisy virtual machine:
