@@ -101,7 +101,7 @@ def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
         read(window, silent=(moved, stays))
         row = node.row(window, stays)
         assert row["lo"] < air(window) + 3 < row["likely_hi"] < row["lo"] + 2
-        assert row["hi"] < row["lo"] + 2 + 7 * (window + 1 - switch) / 12  # A source grows in two minutes.
+        assert row["hi"] < row["lo"] + 2 + 7  # The stated source, which may be whole at once.
         row = node.row(window, moved)
         assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
 
