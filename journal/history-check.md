@@ -674,3 +674,23 @@ Since 27a7f405 odd seeds edit by rows, and points are now read too. So later run
 
 In 15002 the slowest minutes began with `slow-links`, so a link that stayed called narrow was suspected. No refusal had a narrow link's deadline, and in another run on the same cores that finding ended within 15 s of the fault.
 No early correction was seen in 15002's record. Simulations 930001 to 930003, with outages beside restores, recuts and clocks, pass.
+
+## Seed 15001: three ended alerts were opened again
+
+A run with 47 faults **failed** "an alert keeps its identity and never goes back" three times, besides twelve delays that are not traced here.
+
+An opening has two keys. A node whose receipts begin after an open alert did, with a gap between, sends it as restated, under `ID.opened.restored.WINDOW`. Once the alert has ended, every node words it as `ID.opened`.
+Only receipts link the two. These three alerts were first told as restated, so the webhook had never seen the plain key.
+Later n1 started on an empty disk, some 6 s before `lose-two`, which killed n2 and evidently paused n1. Just after that fault, the last hour's ended alerts were sent again, with no peer's receipts.
+The other 136 repeats in those 20 s had known keys. A receiver that goes by keys alone was left with three open alerts.
+That n1 sent them, as its question to n3 timed out across the pause, is an inference: n3's backup held the receipts, n2 was not yet up, and a later fault took n1's log of deliveries.
+
+| Option | Verdict |
+|---|---|
+| While no peer answers, hold the warning or opening of such an ended alert for 30 s, as a restated one is held | **Taken.** It delays only what had ended before the node's receipts began |
+| Repeat it under the restated key | No. Most openings were told under the plain key, and those would then be new |
+| Send both keys when restating | No. A webhook that had seen neither would page twice |
+| Send no opening of an alert that ended before the receipts began | No. A webhook that was down would never hear of it |
+
+This narrows the fault and does not end it. It remains if peers are silent for longer, or if those that answer lack the receipt too.
+`tests/alerts/test_returns.py` shows 20 s of silence, which failed before, and 60 s as a strict expected failure. The seed was not run again.

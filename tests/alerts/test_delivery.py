@@ -644,7 +644,8 @@ async def test_a_webhook_behind_a_proxy_gets_its_messages(hook, nodes):
 
 @pytest.mark.parametrize("window_s", [10, 60])
 def test_a_node_that_is_cut_off_awaits_receipts_for_as_long_as_it_trusts_its_block(window_s, monkeypatch):
-    sender, item = object.__new__(webhook.WebhookSender), SimpleNamespace(key="opened", reopens=False)
+    sender = object.__new__(webhook.WebhookSender)
+    item = SimpleNamespace(key="opened", reopens=False, is_old=False)
     sender._context, sender._owed_since_s = SimpleNamespace(intervals=Intervals()), {"opened": 0}
     sender._is_restated = lambda *_: True
     monkeypatch.setattr(webhook, "monotonic_s", lambda: 2 * window_s)

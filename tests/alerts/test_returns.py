@@ -209,6 +209,42 @@ def test_a_restored_node_restates_nothing_while_the_peers_that_have_receipts_are
     assert [each.event for each in inbox if each.restated] == [] and "opened" in inbox.events
 
 
+def told_again_from_an_empty_disk(tmp_path, inbox, silent_s):
+    """An alert is first told as restated, and ends. Then a node without receipts hears no peer for a time."""
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.cell.run(4, mean=36)
+        go_back(nodes, dict(nodes.cell.summaries))
+        nodes.start(0, 1, 2)
+        await publish(nodes.cell, 4, mean=36)
+        await publish(nodes.cell, 12)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        if inbox.events != ["warned", "opened", "cleared"] or not inbox[1].restated:
+            pytest.fail("it was not first told as restated")
+        shutil.rmtree(tmp_path / "0")
+        nodes.start(0)
+        await asyncio.sleep(silent_s)
+        nodes.start(1, 2)
+        await asyncio.sleep(60)
+        await nodes.stop()
+
+    play(story())
+    return inbox.events
+
+
+def test_an_alert_that_has_ended_is_not_opened_under_another_key_while_peers_are_briefly_silent(
+    tmp_path, inbox
+):
+    assert told_again_from_an_empty_disk(tmp_path, inbox, silent_s=20) == ["warned", "opened", "cleared"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only receipts say which key its opening had")
+def test_an_alert_that_has_ended_is_not_opened_under_another_key_if_peers_stay_silent(tmp_path, inbox):
+    assert told_again_from_an_empty_disk(tmp_path, inbox, silent_s=60) == ["warned", "opened", "cleared"]
+
+
 def test_an_open_alert_is_restated_even_if_no_peer_ever_answers(tmp_path, inbox):
     nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
 

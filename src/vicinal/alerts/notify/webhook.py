@@ -370,10 +370,13 @@ class WebhookSender:
     def _awaits_receipts(self, item: _Item, snapshot: Snapshot) -> bool:
         """A restated opening pages again, so silent peers get time to say that it has been told.
 
-        That must outlast two windows, for which a node that is cut off still takes its block for the newest.
+        So does the opening of an ended alert, if it may have been told only under its restated key.
+        The wait outlasts two windows, for which a node that is cut off still takes its block for the newest.
         """
         wait_s = self._context.intervals.silence_s * max(1, snapshot.views.timing.window_s / 10)
         patient = monotonic_s() < self._owed_since_s[item.key] + wait_s
+        if item.is_old and item.event in (Event.WARNED, Event.OPENED):
+            return patient and _resumed(item, snapshot) > 0
         return patient and not item.reopens and self._is_restated(item, snapshot)
 
     def _without_early_lists(self, items: list[_Item], owed: list[_Item]) -> list[_Item]:
