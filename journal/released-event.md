@@ -87,3 +87,46 @@ Only a change to "a district's own bound has room for the whole source" would do
 
 Its PM2.5 districts hold 79% at 0.95, where the release holds 100%. The run holds over all estimates. The fire is 513 µg/m³ and 186 m wide, and drifts, so it adds up to 1.7 times the most that a stated source could.
 For the first two minutes of the miss the rim shows next to nothing. The release held because its formula gave more room than the stated event needs. The board's two fires that miss add 2.8 and 4.3 times that room. Nothing was changed.
+
+## The whole campaign
+
+All runs are of abba2212, on fresh seeds, and each ran once. Figures in brackets are of 0.4.0.dev2 on the same seeds, with today's generators. Scores are over its.
+
+| Part | Seed | Runs | Hold over all estimates, from 0.5 to 0.99 | For each kind and scope | Unknown, % | Score: districts, sensors |
+|---|---|---|---|---|---|---|
+| Cities | 43000000 | 330 | 330 | 326 | 2.0 of sensors, 1.2 of districts | |
+| Those that the release also ran: the first round, and 16 of the second | | 49 | 49 (49) | 48 (49) | 0.62 (0.62) | 0.83, 0.98 |
+| Countries, with windows of 10, 60 and 300 s | 42000000 | 100 | 100 | 97 | 0.5 of sensors, 0.3 of districts | |
+| Their first three rounds | | 30 | 30 (20) | 28 (13) | 0.40 (0.15) | 1.18, 0.86 |
+| `unseen` | 41000000 | 112 | 112 (111) | 111 (111) | 2.2 (4.7) | 0.91, 1.00 |
+| `stories` | 41000000 | 100 | 100 (99) | | 0.66 (0.71) | –, 1.03 |
+| `worst` | 41000000 | 60 | 60 (60) | 60 (60) | 0 (0) | 1.23, 1.06 |
+
+Each version's score is over its own estimates, so the countries' is not over quite the same results. Their districts score 0.98 for temperature and 1.41 for PM2.5, where the release lacked room.
+The real recordings ran on the board's own seeds, and only beside c27dbd8c: 0.994 and 1.000 of its, which makes 0.86 and 0.98 of the release's. The CPU's row was not run.
+
+| Minutes, in the board's 12 runs of alerts and 9 of faults | Now | The release |
+|---|---|---|
+| Missed, of 257 over | 31.8 | 32.2 |
+| False | 5.5 | 6.3 |
+| Wrongly `under`, and false all-clears | 0 | 0 |
+| Undecided for `smoke`, of 781 in clean air | 121 | 207 |
+| False warning, from gateways on the wrong scale | 9.7 | 27.8 |
+| The same from thermometers in the sun | 0 | 20.3 |
+| Delay by clogged sensors | 0.8 | 0.8 |
+
+The wrong scale misses its aim of 8, since one town of three (41060003) warned for 29 minutes. That was not traced.
+
+| Runs that miss for a kind and scope | What held | The release |
+|---|---|---|
+| `heldout-plume-200-30-43005002`, of triple strength | PM2.5 districts, 90% at 0.95 | Holds |
+| `heldout-plume-60-30-43005042`, of triple strength | PM2.5 districts 65%, and sensors 90% | Misses |
+| `synth-inside-200-30-43000020` | PM2.5 districts, 95.5% at 0.99 | Holds |
+| `synth-upwind-100-30-43005103` | PM2.5 districts, 86% at 0.95 | Holds |
+| `unseen-sparse-front-6-41010097` | Not looked into | Misses, over all estimates too |
+| Countries 42000005, 42000012 and 42000053 | One district each, among 2, 25 and 3 results | Not looked into |
+
+**So one condition is not met: fewer of the cities' fires hold for each kind and scope.** The release's count on all 330 of these seeds is not known, and was 329 on others. In each of the four, one district's truth lies above its bound.
+The two of ordinary strength were not traced. The drifting plumes are longer than the stated bell, so the next trial should be more weight on the rim's term for districts.
+
+The targets of 0.78, 0.90 and 0.85 are missed, at 0.83, 0.98 and 0.86, and so is a country's 0.6. That of 0.65 for undecided minutes is met, at 0.58.
