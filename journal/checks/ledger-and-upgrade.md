@@ -58,7 +58,7 @@ They shared five cores, two or three at a time. The rigs were written during the
 
 ## The final runs
 
-Both were of be1baf42 with fresh seeds, side by side, **and both failed.** The machine was not idle: the test suite shared their cores, and the load on its 32 was 75 to 145. Neither was run again.
+Both were of be1baf42 with fresh seeds, side by side, **and both failed.** The machine was not idle: other checks shared their cores, and the load on its 32 was 75 to 145.
 
 | | `failures`, 7401 | `upgrade`, 7402 |
 |---|---|---|
@@ -70,9 +70,11 @@ Both were of be1baf42 with fresh seeds, side by side, **and both failed.** The m
 | **Results that SQL lacked, or had in an older version** | **1,538 of 9,499** | **60 of 1,215** |
 | Every other check | Held | Held, both restores included |
 
-Every case that was looked at is late data for an hour that the archive had evicted, and is a delay. In `failures`, a reading that was confirmed at 10:21:00 counted at 10:25:04, two minutes after the last fault, and the second audit
+Every case that was looked at is late data for hours ago, which the archive evicts, and is a delay. In `failures`, a reading that was confirmed at 10:21:00 counted at 10:25:04, two minutes after the last fault, and the second audit
 lacked none. In `upgrade`, the two that were followed counted after about three minutes. The audit allows a minute after the last fault. The guarantees give late data no deadline, but the archive's page says "at once".
-The archiver brings such hours back and uploads them, at the lowest priority, so crowded cores are the probable cause. **That was not shown.** It is among the known issues, with no failing test.
+The archiver brings such hours back at the lowest priority, so crowded cores were the first guess. To test that, both seeds were started again with the whole rig's priority raised.
+**`upgrade` failed again:** SQL had caught up, but 33 results lacked a reading. The one that was followed came while a replica was being restored, and counted 110 s later. So crowding explains SQL's lag at most.
+Each slow reading that was followed came while a replica was restored or full. The cause is not traced. It is among the known issues, with no failing test. That run of `failures` had not ended when this was written.
 
 ## Finds
 
