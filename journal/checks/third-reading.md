@@ -131,3 +131,23 @@ Read up to 175e33a0.
 | An old release's 400 or 404 for a point is passed over (e619d16b) | Right for releases with no such route. **Wider than its cause,** since it also excuses 0.4.0.dev2, which has one |
 
 That leaves 22 expected failures. Four, all on hubs, are three wrong answers and a loss. The known issues state them truly.
+
+## The last changes
+
+By another model that wrote none of them, up to 1233faea. It ran the two tests of widths, here and at ec1130d2, and the tests of the points' checker and the ledger's judge. The rest was only read.
+
+| Change | Verdict |
+|---|---|
+| `screening/test_memory.py`: a revised district's width becomes an expected failure (b44ba35f) | **Eased after a failure, and the test was not wrong.** Late data leaves one sensor silent, yet the bound is 7.0 wide, against a limit of 1.6 and 0.4 at ec1130d2. With no suspect it is 3.6, for 0.2. The limit is kept, the bound holds, and the known issues say so, but it is an unmended regression |
+| `node/test_publishers.py`: the whole source from the first window (b44ba35f) | Eased, and justified: the old limit contradicts "however sudden". Widths went from 1.0–2.9 °C to 7.8, under a limit of 9. The likely range's limit is the same |
+| A restarted node witnesses no new key (449094d4) | Stricter about counting twice, with an old copy of its keys. The old test demanded the unsafe answer. The cost is a stated 503, and the ledger's final runs came before it |
+| A turn of chores may take 600 s (495395d7) | The test was wrong: it raced a real second. No assertion changed |
+| A missing route for points (2adf3935) | Stricter, with a control for level 3. That closes the excuse above |
+| A kept queue; a late edit (d6676c5a) | Stricter: exactly 200 of the queue's own topic, though it now waits for them. The second changes only its setting up |
+| The nested hedge; the map's check button (3380b74d) | As strict. The patience is still 20 s, and the button is drawn only in the live view |
+| The restamped copy (175e33a0); the ledger's judge (90c5fd85) | Stricter, as said above. The judge passes over retried readings only if they may lie in windows that no audit reads |
+| `alerts/test_delivery.py` (ad55db52); `slow.txt` (1233faea) | As strict: a stand-in gains a field, and `make test-all` still has the 45 tests |
+
+The other changes only add tests. Four are new strict expected failures, each with a line in the known issues: the width above, a reordered message that counts twice,
+a new kind that a hub passes over, and an ended alert that is opened again. The last three are two wrong answers and a loss.
+[The list](expected-failures.md#expected-failures) lacks the first and the last.
