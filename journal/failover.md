@@ -94,7 +94,20 @@ So the wait at the kill is no longer worse, and neither wait is shown to be bett
 Steady intake was 80.6 µs with only the first, on busy cores. The target is 71.
 
 At 800 gateways, both transports then ran side by side on the borrowed machine, once. Intake took 1.26 core-s a window with datagrams and 1.24 with HTTPS. The median waits were 0.41 and 0.38 s, and the worst 0.60 and 1.54.
-So the extra CPU is gone within that run's noise, and the wait is still not shown to be as short.
+That run could not tell them apart.
+
+The quiet machine then ran three of each commit in turn, with `steady.py` on half of its cores and 800 gateways on the other half.
+
+| Median, and range | ec1130d2 | 14a5c456 | Target |
+|---|---|---|---|
+| Steady intake, µs a report | 122 (119 to 127) | 84 (81 to 92), or 0.69 times | 71, or 0.4 times. Missed |
+| 800 gateways: median wait | 0.43 s (0.38 to 0.44) | 0.38 s (0.34 to 0.46) | No slower. Met |
+| Their worst wait | 0.69 s (0.68 to 0.71) | 0.63 s (0.60 to 0.65) | |
+| Their intake, core-s a window | 0.92 (0.87 to 1.01) | **1.14 (1.08 to 1.29)** | |
+| All of their CPU | 2.99 (2.85 to 3.31) | **3.78 (3.50 to 4.28)** | |
+
+So the C paths have not shown in steady intake, which was 80 µs at 8622b6b5 on another such machine. And a city's nodes use a quarter more CPU than at ec1130d2, in every run.
+Under a third of that is in intake's processes. It is not traced, and the commit has all of the round's other changes.
 
 ## What five groups added
 
