@@ -58,7 +58,7 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 
 ## Expected failures
 
-`grep -rn xfail tests` lists them. Only the first six, on hubs, are wrong answers or losses.
+`grep -rn xfail tests` lists them. Only the first seven are wrong answers or losses.
 
 | Test, in `tests/` | Class | What happens |
 |---|---|---|
@@ -68,6 +68,8 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 | `hub/test_twins.py::test_a_reordered_message_counts_once_though_the_hub_that_dated_it_dies_before_its_twin_gets_it` | **Wrong answer** | The same |
 | `hub/test_twins.py::test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_before_it_gets_it` | **Loss** | The twin has left it to that hub |
 | `hub/test_inputs.py::test_a_post_with_a_newly_listed_kind_counts_or_is_refused_while_the_list_may_be_old` | **Loss** | The hub takes it for a value that nobody wants |
+| `alerts/test_returns.py::test_an_alert_that_has_ended_is_not_opened_under_another_key_if_peers_stay_silent` | **Wrong answer** | An ended alert's opening comes again under a new key |
+| `screening/test_memory.py::test_one_silent_suspect_widens_its_district_by_no_more_than_a_source_on_it` | Width, and a regression | A revision keeps the outage's room: 6.97 wide, where ec1130d2 gives 0.40 |
 | `alerts/test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started` | Delay | The verdict is `undecided` for up to three windows |
 | `alerts/test_recut_gaps.py::test_a_new_cell_can_end_alerts_though_that_window_never_comes` | Delay | An all-clear waits for 30 windows |
 | `alerts/test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | Delay | The repeat waits for a majority, and the watchdog has stopped. The next test is its twin |

@@ -94,3 +94,18 @@ python -m verification.blackbox.upgrade 0.3.3 DIR    # or 0.1.0 or 0.2.0: the ch
 Name models to search only those, and enlarge them with such as `--size RESTARTS=2`. In the simulation, `--mutants` checks that removing any rule is caught,
 and `--first SEED --schedules 1` replays one schedule. [The journal](../rules-since-0.2.md) says what checks each
 rule that has changed since 0.2.0.
+
+## Results up to 0.4.0.dev2
+
+Six runs of `vicinal chaos --gateways 800`, each on five cores, injected 320 faults. None lost an
+acknowledged report, sent a result's version back or gave a wrong exact value. With a majority, the worst wait for a
+window was 8.6 s.
+
+Four passed. In one of the others, three all-clears came a second late, and in one a window of noise that was just over its threshold got only a warning.
+The cause of the latter is fixed. Those two seeds [passed their latest runs](../history-check.md#seeds-14001-and-14003-again), after three more failures whose causes are fixed.
+
+Ten [later runs](../history-check.md#mixed-fleets-again-and-fresh-seeds) had 425 faults, on four to six cores, which the six with `--mixed` saturated. They lost nothing either, but **nine failed**,
+on late windows, reports or alerts. In one of those, a real noise got only a warning, and that cause is fixed.
+
+On [sites with zones](../checks/healing.md), with nine nodes on two cores, all five seeds passed their latest run, with 307 faults.
+The journal has the earlier runs, many of which failed.
