@@ -4,7 +4,7 @@ PYTEST := $(BIN)/pytest --numprocesses auto --dist loadgroup
 
 .PHONY: install demo test test-all lint
 
-install: .venv/installed
+install: .venv/installed .venv/pandas
 
 # An editable install compiles nothing, which under PYTHONDONTWRITEBYTECODE costs each process 0.3 s.
 .venv/installed: pyproject.toml constraints.txt src/vicinal/__init__.py hatch_build.py $(wildcard src/vicinal/native/*.[ch])
@@ -12,6 +12,11 @@ install: .venv/installed
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	$(BIN)/python -m compileall -q src
+	touch $@
+
+# Tests' own processes must not find pandas, since Arrow would import it, and hide any dependence on it.
+.venv/pandas: .venv/installed
+	$(BIN)/pip install --quiet --constraint constraints.txt --no-deps --upgrade --target $@ pandas
 	touch $@
 
 demo: install

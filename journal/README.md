@@ -48,6 +48,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Grey failures](grey-failures.md)
 - [Narrow links](narrow-links.md)
 - [A correction before the next close](early-corrections.md)
+- [Late windows and alerts in chaos](late-in-chaos.md)
 - [One cell's loss stays its own](lost-cells.md)
 - [Levels, and rolling restarts](levels.md)
 - [The formats after 0.1.0](formats.md)
@@ -88,6 +89,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Bounds where little is known](bounds-where-little-is-known.md)
 - [How fast and how sharp the stated source is](stated-source.md)
 - [Covering all that 0.4.0.dev2 stated](released-event.md)
+- [Faint smoke, revised room and points' bounds](faint-smoke.md)
 - [The estimator's CPU while gateways flap](estimator-flapping.md)
 - [Bounds in a national network](national-bounds.md)
 - [Learned pairs for small networks](estimator-pairs.md)
@@ -114,6 +116,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The format of a block](block-format.md)
 - [Distrusting only what is damaged](damage.md)
 - [History in an archive](archive.md)
+- [What late data and SQL wait for](archive-delays.md)
 - [What the archive's progress says, and what restored nodes wait for](archive-progress.md)
 - [What an hour or a day states](periods.md)
 - [Bounds on an hour](rollups.md)
@@ -150,6 +153,8 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [50,000 gateways that all reconnect](reconnections.md)
 - [Reports as datagrams](datagrams.md)
 - [Failover in a large site](failover.md)
+- [Level 4, timed against the last release and the baseline](timings-of-level-4.md)
+- [A city's extra CPU](a-citys-extra-cpu.md)
 - [Devices with no gateway, as the site and the nodes see them](groups.md)
 - [The cost of a report, from the socket to the block](report-cost.md)
 - [Packs, and plain batches](packs.md)

@@ -79,7 +79,29 @@ Three runs of each in turn, by `benchmarks/scale/rows.py many --minutes 1`. Thes
 | A read's 99th percentile | 0.40 s (0.13 to 0.60) | 0.11 s (0.10 to 0.13) | |
 | Nodes' memory | 7.3 GB | 5.1 GB | |
 
-So the wait at the kill is no longer worse, and neither wait is shown to be better. More live sensors are estimated than with HTTPS, in every run, as at 8622b6b5 (0 to 0.038%). That is not traced.
+So the wait at the kill is no longer worse, and neither wait is shown to be better. More live sensors are estimated than with HTTPS, in every run, as at 8622b6b5 (0 to 0.038%).
+
+### Why they were unheard
+
+The guess was the kill. A node waited for a lost replica's gateways only while over 0.1% were missing, and its tests had too few gateways to show that.
+A scaled test failed on all three seeds, so it now waits for the last one (79473ee0). But that can explain at most 0.017% of six windows, and no run below showed it.
+
+`many` then ran with 6,000 gateways, told the patience of 50,000, on three shared cores. All 55 unheard gateways had just **come back from the outage**.
+Nodes wait only for gateways that they know are back. One that restarted with a verified clock first called after 1 to 3 s, and never in the last second before a close.
+If that call slipped past the close, its report needed a challenge and a check of its clock first, and lost the race. Now it calls at once, as one with an unverified clock always did (baca9ffa).
+
+| One run each | The last gateway restarted, into the window | Live sensors unheard | Median wait |
+|---|---|---|---|
+| e5bfbce3 | 6.2 s | 0.147% | 2.07 s |
+| Both changes | 5.8 s, too early to show anything | 0 | 1.89 s |
+| Only 79473ee0, with the restarts put off by 1.5 s | 7.3 s | 0.778% | 1.92 s |
+| Both changes, the same | 7.4 s | 0 | 1.92 s |
+
+These runs do not show that 50,000 gateways have no other cause.
+
+**`vicinal chaos --gateways 20 --minutes 2.5 --seed 18001` then failed** at 0334b053. In one window, 53 live sensors were estimated while connections to n1 were cut, 16 s after a restore of all nodes began.
+Its record was not kept, and **it is not traced**. None of its faults restarts a gateway, and under 1,000 gateways the wait is as it was, so neither change seems to bear on it.
+To compare, the seed ran on 2aa65bc0 and 0334b053 side by side. Both passed, but there the cut came 26 s after the restore began, so that clears nothing.
 
 ## Cheaper datagrams
 
@@ -107,7 +129,7 @@ The quiet machine then ran three of each commit in turn, with `steady.py` on hal
 | All of their CPU | 2.99 (2.85 to 3.31) | **3.78 (3.50 to 4.28)** | |
 
 So the C paths have not shown in steady intake, which was 80 µs at 8622b6b5 on another such machine. And a city's nodes use a quarter more CPU than at ec1130d2, in every run.
-Under a third of that is in intake's processes. It is not traced, and the commit has all of the round's other changes.
+Under a third of that is in intake's processes. Most of the rest was [a needless wake-up](a-citys-extra-cpu.md).
 
 ## What five groups added
 

@@ -100,3 +100,21 @@ about when the story did, which may explain both, but that was not traced. The l
 | `--grey --seed 1`, 13 faults | **Failed:** 10 of 11 causes were named in time, and no sound node was called down. On saturated cores a starved node gave no status, and so was named after 43 s. Its peers now pass on its lag, and in one such run since it was named after 15 s |
 | The outside scripts of these bugs | All six pass, and so do their controls |
 | A day's gap, 150 ms apart | **About 20 windows a second on shared cores, where 5 minutes need 29.** It was stopped. Side by side, the code before and after had each filled 505 in 70 s |
+
+## Where the goals stand
+
+One run each, on a busy machine. Testers are models.
+
+| Goal | Commit, cores and command | Result |
+|---|---|---|
+| The outside scripts pass | eae4cb32, groups 211 to 213 | Six of six, and six of six controls |
+| `status` names 95% of causes within 30 s, and calls no sound node down | 2aa65bc0, two cores: `vicinal chaos --grey --minutes 22 --seed 3` | 19 of 19, after 1 to 17 s, and none was called down. **The run failed** another check: 2 of 2,972 reads on 256 kbit/s timed out. Tests had its cores for those 35 s, and two replicas proposed one block |
+| At 40,000 sensors on 2 Mbit/s no window is late, and under 1% of the newest reads fail | eae4cb32, eight cores: `vicinal chaos --gateways 800 --minutes 4 --seed 4 --fault backlog-on-narrow-links --fault restart-on-narrow-links` | Passed, with a worst wait of 6.4 s. None of 1,385 reads failed in the backlog. Beside the dead node, none of 457 of the newest did, leaving out the restart and the 19 s until publishing resumed. The runs that failed 2% had four cores |
+| A day of 900 sensors is filled in within 5 minutes, 150 ms apart | `benchmarks/recovery/gap.py --gateways 18 --hours 24 --minutes 6 --round-trip-ms 150` | **223 s** at eae4cb32 on six cores, and live windows waited 2.0 s at most. **Its history check failed,** as below. On three saturated cores, 2aa65bc0 had 6,129 of 8,640 after 299 s, and was stopped |
+| No version has two values after the loss of a site | eae4cb32: `pytest tests/node/test_site_loss.py` | Passed |
+| The late windows and alerts of four seeds | | [Traced, and partly mended](late-in-chaos.md). The three chaos seeds were not run whole |
+
+The gap's history check failed as it had before, and both causes are now known. Neither is mended.
+
+- **The feed lacked 531 revisions.** It was still working through the filled-in day, at about three windows a second, which would take 50 minutes. The record's reader reconnects every few seconds.
+- **The list of alerts was still `incomplete`.** A gap is searched for earlier alerts at 180 windows for each live one, so a day takes eight minutes. The record ended sooner.

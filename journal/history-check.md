@@ -694,3 +694,23 @@ That n1 sent them, as its question to n3 timed out across the pause, is an infer
 
 This narrows the fault and does not end it. It remains if peers are silent for longer, or if those that answer lack the receipt too.
 `tests/alerts/test_returns.py` shows 20 s of silence, which failed before, and 60 s as a strict expected failure. The seed was not run again.
+
+### Failing closed
+
+The wait was then replaced. It guessed after 30 s, and did nothing if a peer answered without the receipt.
+
+| Option | Verdict |
+|---|---|
+| Keys from the replicated story alone | No. The story has the gap, but not which of the two keys a webhook got |
+| After a restated opening, use up the plain key with a harmless message | No. It is a new event for every released receiver |
+| Hold the opening and its ending until every replica answers | No. One dead node would hold back an all-clear |
+| Send the opening of an ended alert from before a gap only if some node's receipts go back to it | **Taken** |
+
+Otherwise the ending goes alone. It has the whole record, so the earlier fear that a webhook would never hear of the alert was wrong. Only a new webhook, or one whose receipts are all lost or out of reach, gets less than before.
+A node that hears no peer sends neither, without limit, and lets later alerts pass them. And no opening follows an ending that is known to be accepted.
+A first version kept the 30 s where a new hazard waited behind them, and its test showed the wrong opening again.
+
+One case is left, with the same inputs as an opening that is owed. A node has older receipts but missed the whole alert, a peer answers, and all that have the opening's receipt are out of reach or wiped.
+That takes two nodes away or wiped, after a restatement which itself took two without receipts. The test runs both cases.
+
+At 0fb37206, `chaos --gateways 24 --window 5 --minutes 5 --seed 16601` with `empty-disk`, `lose-two`, `restore-all` and `blackout` passed 17 faults. Seed 15001 was not run again.

@@ -75,7 +75,7 @@ A twin's acknowledgement now counts only if one block has a sensor's whole set.
 A window was first published unheard while one hub waited for the other, so nodes allow groups a second more.
 
 For a broker with two orders, a wider rule for copies was rejected: it would merge a bursty device's equal values. So was always leaving the dating to one hub,
-which loses what only the other's queue kept. Hubs compare checksums of stretches, and fall back to one only once those differ.
+which loses what only the other's queue kept. Hubs first compared checksums of stretches, and fell back to one once those differed. Now they [match messages](#a-cluster-of-brokers).
 
 ## Figures
 
@@ -148,35 +148,119 @@ Three were eased before the simulation's first commit, and nothing records which
 
 | Check | Now |
 |---|---|
-| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. That counts twice if it is published before its original comes, and is an expected failure |
+| No stamp within 0.3 s of a close | Restored, except for a copy that lies across the close. Which of the two counts depends on their order |
 | A window could have received more readings than it counted | Restored: they are equal |
 | A first report within 3.5 s of the close | 1.5 s. The worst of 75 seeds was 1.2 s |
 
 ## A copy across a close
 
 For a while this passed for a limit, with two equal readings as its harmless twin. A second reader (a model) rejected that: those are one copy by definition, and count once in order.
-Passing over the late original was then thought through, and not built:
+A pole gateway counts the one that comes first. Hubs now count the one that the nodes get first, in `reporting.py`:
 
-- Whether the copy counted depends on which twin's report the nodes kept, and no hub knows that. If one twin had the original and the other had not, both readings could be left out.
-- The next report of the copy's window would find the original in the log, and leave the copy out too.
-- Twins that are cut apart, with one reading each, both report theirs.
+- A hub deletes a new original if its copy is settled, or a twin has had it stored.
+- A copy whose original is still owed stays owed, in no report. So a settled copy with no settled original has counted, and a report that counts it outranks any that does not.
+- That alone failed 1 seed of 60. Twins gather late readings at different times, so one reported the copy and the other the original. After a wipe, the next reading then tied with the stored report, and was lost.
+  So hubs mirror which of a pair they have had stored, and a late original whose copy is owed waits 3 s for that. Then 210 seeds passed.
 
-The mend that keeps a report a function of the set is to report the later window again without the copy. That needs a report of no readings to outrank one of some, which `received_counts` forbids, and an exact value to become an estimate.
+**Still wrong:** both count if one hub reports each, as when twins are cut apart or one stalls for those 3 s, or if the answer to the copy's report is lost. That is no limit, since the hubs later hold both. Neither mend is built:
+
+| Mend | Price |
+|---|---|
+| Report the later window again without the copy | A report of no readings must outrank one of some, which `received_counts` forbids, and an exact value must become an estimate |
+| Have the nodes witness each reading within 0.1 s of a close, while twins are apart | That is every reading of devices that stamp whole periods. Nodes keep a million keys, and abstain for 15 minutes after a restart |
+
+## A flood that looks like a broker with no ticks
+
+After 5 s with no tick, a hub said that its broker passed on none. But ticks wait in a long queue, and a full one drops them. A busy broker that forbids them sends the same packets, so silence would hide that fault.
+So a hub that has a backlog, or has read over 100 messages a second since its last tick, says what it sees and names both causes.
 
 ## A list that may be old
 
 A hub with no node in reach answered 422 to a device that had been listed meanwhile, and its sender gave up. Now 422 needs a node to have confirmed the list within 8 s. Otherwise the whole post gets 503,
 since its other readings could count twice when it came again. MQTT messages were already held until a node confirms the list.
-A new kind of a known device is still passed over, which is an expected failure. Many devices always send a value that is not listed, and 503 would refuse all those whenever the nodes are away.
+A new kind of a known device was still passed over, under a 202 or the broker's acknowledgement. Gateways already held such messages.
+
+| Option | Verdict |
+|---|---|
+| 503 for any unlisted value while the list is unconfirmed | No. Many devices always send one, and would be refused whenever the nodes are away. MQTT cannot refuse |
+| 503 only for a kind that the device had not sent before | No. The usual edit lists a value that the device has long been sending |
+| File unlisted kinds, and let reports leave them out | No. A kind that the edit adds to the site has no code yet |
+| Hold only while the list is unconfirmed | No. An edit is dated before it is decided, so it can apply before a hub in touch has heard of it |
+| Hold every such message until a node confirms the list after it came | **Taken** |
+
+A *surplus* is a number under the name of a kind that the device lacks, or under one that a new kind could have. A template notes whether its shape has one, so it still only accepts.
+Held posts go to the twins as blocks, since 202 promises two disks. Both hubs read them again under the post's first time, so the readings are equal and count once.
+A post that yields no reading and has a problem is not held, as its sender may send it again. It gets 422, or 503 while the list is unconfirmed.
+
+In the simulation, on a busy machine and in one run each, a message with three readings and a battery's voltage took 9.8 µs if dated and 11.2 µs if not. Before, it took 4.9 and 5.6 µs. One with no surplus is not held.
+The held messages have 256 MiB of their own. Past that, a hub names a loss if it then hears of an edit, as a gateway does. A 503 would lose the listed readings of devices that never retry, for an edit that seldom exists.
+
+Twins do not copy held MQTT messages, as each has its own. So two disks replaced in turn lost them. `/safe-to-stop` now asks that the twin's ticks reach back to the oldest, or that a node confirms the list first.
+A broker with no ticks gives no such proof, and there the loss remains.
+
+The tests also showed that, on a broker with no ticks, a dated message from an unknown device waited for a tick for ever. Its stretch is now given up like any other.
+
+At 641e13fd, with a battery's voltage added to every message, `chaos --devices 3000 --window 5 --minutes 3 --seed 16602` passed 16 faults and 5 edits, with a worst wait of 2.3 s.
+Its share unheard was 16.5% under `hub-cut`, and under 2% otherwise. That was not traced, or compared with a run without the voltage.
 
 ## A cluster of brokers
 
 `experiments/agreed-stretches` has a junior that files a stretch only once its senior's checksum agrees. The first reordered message then counted once. But it was left out:
 
 - With a broker that keeps one order, it failed 4 of the fault simulation's 15 seeds. Three had a first report after 1.55 to 2.15 s, where 1.5 s is allowed. One lacked a reading, for a cause that was not found.
-- It cannot be the whole mend. A junior that takes over goes by its own order, so a message that the senior dated before it died counts again. That is now an expected failure too.
+- It cannot be the whole mend. A junior that takes over goes by its own order, so a message that the senior dated before it died counts again.
 
-Checksums say that two stretches differ, and not by which messages. A whole mend must match messages themselves, across stretches and restarts, and name those that it cannot match.
+Checksums say that two stretches differ, and not by which messages. So hubs now match messages, in `agreement.py`.
+
+| Option | Verdict |
+|---|---|
+| The senior files, and mirrors digests with its readings | A senior that dies or pauses between its sync and its frame has filed what the junior then files too |
+| The junior always leaves the dating to a senior that ticks | With one broker, every cut would make the junior's reports thin, and a long one would name readings that had counted |
+| **Propose, wait for the twin's copy, decide**, as for keys | One more round trip. Both hubs file every message, under one date, so a proposal outlives its hub |
+
+In a cut there is no round trip, so ticks carry the checksum of each proposal that was decided unchanged. A junior files what its senior dated alike, which with one broker is everything.
+
+`test_agreement.py` delays each message to each hub by up to 3 s, under the simulation's faults. These were wrong at first:
+
+| Fault | Mended by |
+|---|---|
+| With three hubs, two that had a message under one tick took each other's proposal, and missed the third's decision | A message matches one offer of each twin, and decisions go first |
+| A hub left an adrift message to a twin that had passed its tick, but got it later and failed: 1 seed of 12 | Cover must reach as far as hubs have been apart |
+| A steady sensor's next message took the offer for one that had been withheld, or a dead twin's last proposal. That passed for a longer delay, and 154 of 228 counted | An offer belongs to the nearest equal message |
+| Widening the margin after a gap left a band that was neither sure nor doubtful: 10 seeds of 150 counted twice | That band is doubtful |
+
+Two limits are left, each with a harmless twin in that file. After a gap in its stream, with no twin that answers in time, a hub cannot tell a message that was held for it from a steady sensor's next, unless it is
+no further out of order than others have been. Nor can it after a minute. In a cluster, a hub that restarts names some messages that its twin has counted: up to 7 of a steady 228.
+
+A second reader (a model) then sent a few equal messages under one fault, and 13 of 302 schedules counted one twice. With one broker, none of 330 did.
+
+| Fault | Mended by |
+|---|---|
+| In a cut, the junior trusted the checksum of a proposal that the senior then moved | Only a decision that moved nothing is told |
+| After a quick reconnection, the twin waited 2 s for the old connection's next tick, too long to be asked | A hub's new connection ends the wait for its old one |
+| A hub that had withheld one message passed over the offer for the next | A message that the twin lacks at its tick is doubtful all the same |
+| That alone counted 94.8% of a steady sensor's messages, as one old offer cast doubt for a minute | An offer withholds only one message |
+| Two hubs that had both restarted waited for each other at one tick, and gave up together | Until they have had two orders, a proposal for that tick is the twin's answer |
+
+Waiting twice as long for the twin lost: late decisions passed for longer delays, and 223 of a steady 228 counted. So did taking later proposals as answers once orders had differed.
+Before the last mend, none of 1,700 fresh small schedules counted twice, and 1 of 30 long ones with distinct values did. After it, none of 100 did, nor of 60 with equal values.
+Those 60 have four faults in a minute and at most three values. They counted 97.8% of messages and named the rest. Before, the first 40 counted 98.8%, and one counted twice.
+With one broker, 40 such runs counted every message, and the worst first report took 0.8 s, both before and after.
+
+The price is a hash of each undated message, and two minutes of digests in memory. `hubs.py --undated --devices 100000 --rate 10000 --windows 3`, on three cores of a busy machine, in turn:
+
+| Commit | µs a message | MiB at most | Last report |
+|---|---|---|---|
+| 257de736, before | 45.1, 43.3, 44.5 | 391, 456, 372 | 1.1 to 1.3 s |
+| 23a53012 | 47.8, 46.3, 47.7 | 455, 553, 444 | 0.9 to 1.2 s |
+
+## A revision with fewer periods
+
+The outside ledger (`failures`, seed 7401, at 18cc193b) saw an undated device's `observed` fall from 2/3 to 1/3. No reading was lost or moved: both hubs' logs have three, at 4.43, 5.31 and 5.83 s of a 6 s window,
+since posts had waited through faults. The first mean is that of two of them, and the second that of all three. Jitter was allowed for only if *every* reading was within one period of its place.
+So two readings in the last period filled two periods, and three filled one. A hub now counts the most periods that its readings can fill by moving one period, which no further reading lowers.
+
+Three cases are left. Pole gateways keep the old rule. Twins that are apart report different sets, and the larger wins until they meet. And a sensor with two readings more than its window has periods is fast, so it gets no allowance.
 
 ## A new site
 
@@ -193,6 +277,8 @@ Runs had four cores of a busy machine for everything.
 | RabbitMQ | 3,000 devices, `--window 5 --minutes 3.5 --seed 3`, with `mqtt.prefetch = 5000`: passed 18 faults, worst wait 4.6 s |
 | Grey faults and a roll | 10,000 devices, `--window 5 --minutes 4.5 --seed 2`, with the six kinds of `--grey` and `roll`, at bf640a41: passed 34 faults, worst wait 2.9 s |
 | Nodes wiped between hubs' faults | 3,000 devices, `--window 5 --minutes 3 --seed 4`, with `wipe` and the four hub faults, at f97ae234: passed 18 faults |
+| Matched messages, and copies across a close | 3,000 devices, `--window 5 --minutes 3 --seed 1`, with the four hub faults, at 0e24583d before its last rebase: passed 15 faults, worst wait 0.8 s. With only `hub-cut`, for 0.8 minutes, 15.0% were first unheard, and 17.7% at 257de736, before either change |
+| The later mends of matching, periods and cover | 1,500 devices, `--window 5 --minutes 2.5 --seed 1`, on two cores, at fdcc1e91: passed 13 faults, worst wait 1.3 s. With only `hub-cut`, for 0.8 minutes, it passed with 20.3% first unheard, and with 19.9% before the matching's mends |
 | The simulation | `test_twins.py`, but for a copy across a close |
 | Speed | The figures above. With TLS and real nodes, `hubs.py --by http --tls --nodes --devices 10000 --rate 10000 --period 1 --windows 5`, once: 9,999 a second, 107 µs, 386 MiB, every reading reported, windows readable after 0.8 to 2.9 s. 250,000 devices have had no real nodes |
 | Bounds and smoke | [groups.md](groups.md#bounds) |
@@ -206,5 +292,5 @@ Runs had four cores of a busy machine for everything.
 - Undated messages that no hub could date cannot be released, as a gateway's can.
 - `replay` makes groups' reports with `Aggregator`.
 - Gateways are still on paho. Their probes, marks and wills all call it, and no time was left to run their tests ten times on both brokers.
-- Five expected failures in `test_twins.py`: two for [a copy across a close](#a-copy-across-a-close), and three for [a cluster of brokers](#a-cluster-of-brokers).
+- [Expected failures](checks/expected-failures.md): a copy across a close, a revision with fewer periods, and held messages on a broker with no ticks.
 - No release has hubs, so none has been upgraded from one. `--fault roll` restarts the same code.

@@ -62,6 +62,8 @@ In the last, the worst wait was 8.4 s, and 5.3 s after a restart beside a dead n
 and hours that time out after 8 s, just as 800 gateways file their backlog on the same cores. In the one run that was sampled, the cores had no idle time then, and the links were nearly empty.
 In the last run they were all on one node, which got three blocks 3 s after its peers. That is not traced.
 
+On eight cores [the fault passed](grey-failures.md#where-the-goals-stand), with no failed read.
+
 ## Left to do
 
 - The first block after a link has become narrow is not paced, and can fail some reads.

@@ -127,6 +127,6 @@ The wrong scale misses its aim of 8, since one town of three (41060003) warned f
 | Countries 42000005, 42000012 and 42000053 | One district each, among 2, 25 and 3 results | Not looked into |
 
 **So one condition is not met: fewer of the cities' fires hold for each kind and scope.** The release's count on all 330 of these seeds is not known, and was 329 on others. In each of the four, one district's truth lies above its bound.
-The two of ordinary strength were not traced. The drifting plumes are longer than the stated bell, so the next trial should be more weight on the rim's term for districts.
+The two of ordinary strength were not traced. The drifting plumes are longer than the stated bell, so the next trial should be more weight on the rim's term for districts. [That followed.](faint-smoke.md)
 
 The targets of 0.78, 0.90 and 0.85 are missed, at 0.83, 0.98 and 0.86, and so is a country's 0.6. That of 0.65 for undecided minutes is met, at 0.58.

@@ -54,6 +54,29 @@ A tester once saw windows take 17 to 22 s there, with `--gateways 12 --window 4 
 In a live run on saturated cores, the nodes had their floor and had caught up 10 s after the restore. Their read processes, which have a lower priority, first answered after 12 to 14 s, so windows that closed in the outage were read up to 22 s late.
 Live ones took up to 7 s. That fits the report, but its record was not kept. The run **failed** otherwise, on one read of 15.6 s beside an emptied disk.
 
+## An edit before the floor
+
+The folder needs the floor's edit, or a second loss repeats its versions. At first `apply` failed without it only if it had nothing else to do, and beside a change it printed a note and exited 0.
+Three restored registrars refuse every change until all have started, so that took a fourth replica that was away, or nodes that needed over 20 s. Now such a change is refused before it is made.
+A change of nodes is still made, since the floor may wait for a replacement, and then `apply` exits 2 too. Both go by one look at the nodes, so the second look, and the race between the two, are gone.
+The test first had 40 gateways, and failed once on a single core, where a third node did not answer in time and was named too.
+
+That refusal **failed** `test_a_retired_node_hands_its_history_over` in the full suite. A recut's new cell had a node that was yet to start, and its other replicas could not tell whether they had lost anything
+until they heard it. The old note had been false there too. A replica that was blank before its cell began now claims nothing. A new site's first cells still wait to hear every replica.
+
+## A replica that never returns
+
+A tester (a model) restored three nodes of four, and gave up the fourth with `apply --lost`. Its cell got no floor, and an exact version 1 came back as a partial version 1.
+A lost node and an heir both counted as having lost nothing, and every replica must claim. A spare that took the seat by itself did the same.
+
+| Option | Trouble |
+|---|---|
+| Refuse `--lost` until the floor is made | A spare needs no command |
+| Leave that seat out of the claims | The heir and the earlier claimant could vote on windows that the later one then floors |
+| **A given-up seat is silent until it has an heir, and the heir claims if both others do** | Built. The heir is then the model's replica on an empty disk |
+
+An heir that hears one peer with no claim makes none, so an ordinary move pins nothing. Nor does one that takes over from a running node, which has the history.
+
 ## Cost
 
 Missed windows are filled in about 5 s later. A planned move of all nodes through backups

@@ -36,6 +36,7 @@ close view is over would be plainer, but would change the alerts and the blocks.
 | 3,000 devices in 25 µg/m³ more haze, eight of each | 47, 17, 0 | 0, 47, 17 | 72, 544, 5,859 | 33% |
 
 These seeds were run twice, before and after spots took on a silent neighbour's whole room, with the same smoke told. Each `undecided` spot holds back the site's all-clear.
+[A later trial](checks/tools-and-desk.md#spots-again) has today's rule for places.
 
 ## Open data
 
@@ -54,7 +55,7 @@ A retired sensor's rewritten hours get `retired`, as the fit goes by today's lis
 
 **The European bands** are the EEA's revised ones, of 2024. They were written from the model's memory, and then found to agree with the table in open-meteo's pull request 2045, which cites ETC HE Report 2024/17.
 
-**pandas is not in the test environment,** since Arrow imports it wherever it finds it, which would slow every process and hide a dependence on it. It was tried by hand.
+**pandas is not on the tests' path,** since Arrow imports it wherever it finds it, which would slow every process and hide a dependence on it. One test's child process [has it](checks/tools-and-desk.md).
 
 ## Devices on the map
 
@@ -78,4 +79,4 @@ The last two were mostly the nodes' time: they sum the newest span from its bloc
 so a read neared its deadline. Three quarters went on packing tallies at Zstandard's level 16, only to unpack them. At level 1 it takes 1.4 s.
 The correction's 180 days were the worst of the client's costs, so older days now screen only the sensors at stations, which changes no answer.
 
-The hour of a recut is still read as history, 200 ids at a time, which added about 10 s to `devices` and `air`. No run had more than five hours of 12,000 devices on real nodes.
+The hour of a recut is still read as history, 200 ids at a time, which added about 10 s to `devices` and `air`. [A later run](checks/tools-and-desk.md#live-at-12000-devices) had 34 days of hourly windows.

@@ -4,6 +4,22 @@ The manual gives what was measured. This file sets those figures against the tar
 a miss is on record. The methods are in the manual of each release: `git show 08ca50a:docs/performance.md` gives that of
 0.1.0. The baseline is commit 11cb09f ([baseline.md](baseline.md)).
 
+## After 0.4.0.dev2: datagrams, packs and reads
+
+Medians of three runs in turn with ec1130d2, unless it says one. [Every run](timings-of-level-4.md) is on record, and [`many`](failover.md#many-on-the-quiet-machine-again) apart.
+
+| | Result | Target |
+|---|---|---|
+| 800 gateways, a node killed: median wait; CPU | 0.69 s against 0.73; 1.07 times, within the range | No slower |
+| A storm, a lost node and 1% of packets dropped | 0.003% estimated, and none `overloaded`. One run **failed** a promise, untraced | 0.1%; none |
+| A flapping million's workers, in one run | 0.83 times | 0.5: **missed** |
+| A million with a node killed, in one run: CPU; worst wait | 0.78 times; 4.9 s against 6.1 | 0.5, **missed**; no longer |
+| A node at a million after eight days, in one run | 3.8 GB | 2.5: **missed** |
+| New addresses a second, at a million | 6,366 | 7,000: **missed** |
+| Districts; sensors a second | 1.7; 3.4 times, of a release that was refusing reads | 2: **missed** for districts |
+| 40,000 sensors with 500 reads a second: CPU; p99 | 1.07 times; 19 ms | 0.6, **missed**; 80 ms |
+| A sensor's day as Arrow, in one run: cached; not | 21 ms; 7.4 s | 30 ms: **missed** if not cached |
+
 ## After 0.3.3: known losses and wrong answers
 
 | | Result | Target |

@@ -170,3 +170,62 @@ four times on one node, which was 13% idle. Before any fault it fell behind whil
 5. Nothing was done about the bytes between zones.
 
 Nine nodes, and ten million sensors, were not tried. One change came after the third run, for [a replica that restarts across a close](failover.md#the-simulations-seeds).
+
+## A fourth run
+
+**The question.** Three things have changed since the third: nodes wait for a lost replica's last gateways, a live build gives up estimates that prove slow, and the read process wakes half as often.
+Do five groups still keep every promise, and is the worst wait now under 8 s, with under 0.1% of live sensors estimated? One machine holds one group and has no zone to lose, so it takes the third run's cluster. There is to be one run.
+
+**At 74209f76 it broke no promise, and missed the worst wait by more than the third did.** Nothing was lost after a drain of 60 s, of 184 million results checked.
+
+| | Third, 8c0429d9 | [Fourth](runs/national-fourth.json), 74209f76 | Target |
+|---|---|---|---|
+| Median wait | 3.6 s | 3.8 s, or 1.9 times the limit | |
+| 99th percentile | 8.9 s | 8.8 s | |
+| Worst wait | 9.9 s | **12.3 s** | 8 s. Missed |
+| Windows whose last cell took over 8 s, of 30 | 9 | 4 | None |
+| Cells' windows later than 15 s, of 1,350 | None | None | None |
+| Live sensors first published unheard | 0.002% | 0.009% | 0.1%. Met |
+| Results that were `overloaded` | 244,000 | 107,000, in two cells of the outage | |
+| A district's read: median, 99th percentile, failed | 0.05 s, 0.8 s, none | 0.08 s, 0.5 s, none | |
+| Results that lacked on-time readings at the end | None | None | None |
+| Core-seconds a calm window: main process, reads | 2.8, 1.2 | 3.6, 1.4 | |
+| Nodes' time stolen, before any fault | 3% | 9% | |
+| Between zones, MB a window | 223 | 227 | |
+
+**The two runs cannot show what any of the changes gains.** These machines lost three times as much to their hosts. The gateways and observers were 20 ms from every zone, and the earlier runs did not record where theirs were.
+The read process did not get cheaper here, and more live sensors were unheard. The main process took 220 µs a report against 170, and one run cannot divide that between the machines and the code.
+
+The spans are `calm=0:10 storm=10:14 zone=14:21 returns=21:25`, so the window that closes as the zone is killed counts as the zone's.
+
+| The fourth: seconds after the close, in the median window before any fault | Half of the cells | 90% | Last | Worst window | Last, in the storm | With a zone lost | As it returns |
+|---|---|---|---|---|---|---|---|
+| Reports gathered | 2.36 | 2.92 | 3.25 | 5.82 | 3.94 | 5.20 | 5.88 |
+| Block built | 2.82 | 3.64 | 4.18 | 7.28 | 5.45 | 5.66 | 6.37 |
+| Chosen by Paxos | 2.95 | 3.70 | 4.24 | 7.68 | 5.56 | 6.93 | 7.48 |
+| Read whole | 3.24 | 3.96 | 4.47 | 7.97 | 5.80 | 7.26 | 7.90 |
+
+| Share of the nodes' time, until 90% were read | Main | Front ends | Workers | Reads | Tunnel and others | Softirq | Stolen | Waiting for disk | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| Before any fault | 28% | 0% | 11% | 8% | 14% | 3% | 9% | 0% | 26% |
+| In the storm | 27% | 0% | 17% | 8% | 15% | 3% | 9% | 0% | 20% |
+| With a zone lost, when a third are idle by force | 20% | 0% | 14% | 6% | 14% | 3% | 8% | 0% | 34% |
+| As it returns | 27% | 0% | 18% | 13% | 15% | 4% | 9% | 0% | 14% |
+
+**The slow cells.** 45 cells' windows took over 8 s. The five windows after the kill's took 5.5 to 7.3 s, where the third's took 7.7 to 9.8.
+
+| Moment | Cells over 8 s | Worst | What the logs show |
+|---|---|---|---|
+| The window that closed as the zone was killed | 32 | 9.9 s, as in the third | Gathering ended at 5.0 to 7.4 s, and then every survivor built its cells at once. About 690 gateways were given up, which is enough to account for the unheard |
+| The zone's last window away | 1 | 9.3 s | A cell with 4,979 dead gateways |
+| The first window after its return | 10, of which 8 in one group | 12.3 s | That group's returned node was still catching up, and another had 23% of its time stolen. The remaining one built six cells, of which the worst was gathered at 4.9 s and built at 9.1. Its peer built it too, and it was chosen at 11.2 |
+| The next | 2 | 9.7 s | Two cells of the outage, whose votes took 3.2 s |
+
+**What stands in the way** of 8 s is those two moments.
+
+1. At a kill, the median cell is gathered at 6.3 s, which leaves too little for four or five builds on two cores.
+2. In the worst group the returned node published nothing in the first window. It had caught up 15 s after it opened its cells. Meanwhile the read processes of all five returned nodes took 25 to 35% of their machines, against 8% on the others. That is still not profiled.
+3. Votes were slow after the return: 2.1 s for the worst cell, which had two proposers. Repeats were fewer, at 45 to 53 builds a window from the storm on.
+
+One window's last receipt took 17 s, as the dead gateways returned. That is not traced.
+`roles.py prepare --taken-port` failed with `StopIteration` at this size, as no port is spare. Light gateways bind none, so the site was used as it stood. It had been prepared at d5fcac45.

@@ -51,8 +51,10 @@ def in_real_time(item):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Tests that run in real time go first, so that no worker is left with one at the end."""
+    """Tests that run in real time or for minutes go first, so that no worker is left with one at the end."""
     items.sort(key=lambda item: not in_real_time(item))
+    if CORES >= FEW_CORES:  # On fewer, a worker that begins to compute lowers its priority for good.
+        items.sort(key=lambda item: not item.get_closest_marker("longest"))
     slow = set(SLOW.read_text(encoding="utf-8").splitlines())
     for item in items:
         if item.nodeid.partition("[")[0] in slow or item.get_closest_marker("loaded"):

@@ -254,7 +254,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     subprocess.run([options.python, __file__, "make", options.folder, str(options.gateways)], check=True)
     site, (core, *rest) = Site.open(options.folder), sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, rest)
+    os.sched_setaffinity(0, rest or [core])
     nodes = [psutil.Popen([options.python, __file__, "node", options.folder, f"n{at}"]) for at in (1, 2, 3)]
     try:
         measure(site, nodes, core, options)

@@ -5,6 +5,7 @@ A city's reports are recorded once, in `--scratch`, so later runs start sooner, 
 
 import os
 import tempfile
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -22,15 +23,17 @@ TRIALS = {
     "small": Trial(800),
     "medium": Trial(6_000, history=12),
     "million": Trial(20_000, history=12),
-    "flapping-million": Trial(20_000, history=12, flap=0.025),
+    "million-and-kill": Trial(20_000, history=12, fault=Fault.KILL),
+    "flapping-million": Trial(20_000, history=12, flap=0.025, aged=True),
     "two-million": Trial(40_000, history=0, fault=Fault.KILL),
     "many": Trial(50_000, history=0, fault=Fault.KILL, sensors_per_gateway=8),
     "storm": Trial(50_000, history=0, fault=Fault.RECONNECT, sensors_per_gateway=8),
+    "storm-and-kill": Trial(50_000, history=0, fault=Fault.KILL, sensors_per_gateway=8, storm=True),
 }
 FIGURES = (
     "central_core_s_per_window intake_core_s_per_window wait_p50_s wait_max_s wait_by_window_s "
     "stored_by_window_s recovered_s overloaded unheard_share unknown_share unknown_by_reason coverage_min "
-    "read_p99_s fed gateways_cores broken"
+    "read_p99_s fed gateways_cores history_windows memory_mb core_s_by_module results broken"
 )
 BROKEN_CHARACTERS = 100
 
@@ -55,11 +58,11 @@ def main(
     flat = result.flat()
     flat["broken"] = [text[:BROKEN_CHARACTERS] for text in flat["broken"]]
     flat["gateways_cores"] = round(result.gateway.core_share * result.gateway.gateways, 1)
-    nodes = {
-        node: (round(usage.memory_mb_max), usage.core_s_by_module)
-        for node, usage in result.central.nodes.items()
-    }
-    print(msgspec.json.encode({each: flat[each] for each in FIGURES.split()} | nodes).decode())
+    nodes, windows = result.central.nodes.values(), len(result.outcome.wait_by_window_s)
+    flat["memory_mb"] = [round(usage.memory_mb_max) for usage in nodes]
+    spent = sum((Counter(usage.core_s_by_module) for usage in nodes), Counter())
+    flat["core_s_by_module"] = {module: round(core_s / windows, 2) for module, core_s in spent.items()}
+    print(msgspec.json.encode({each: flat[each] for each in FIGURES.split()}).decode())
 
 
 if __name__ == "__main__":

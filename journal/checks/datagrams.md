@@ -31,3 +31,17 @@ These are from reading. None loses a report or gives a wrong result.
 
 No real NAT, IPv6, rotation of a running node's key or stolen key was tried. The script failed three runs by its own errors, and passed the fourth. It demanded a
 gateway's open window after its disk was replaced, and twice it miscounted the gateways that prefer one node.
+
+## The C code and the told hedge
+
+Read at 257de736 by a model that wrote none of it, and not run apart from its tests. It found no fault.
+
+| | What was looked for |
+|---|---|
+| `ccm.c`: a context that is used again | Each message sets the tag's length, the key and the nonce, in that order. A failure frees the context, so nothing of a forged message stays. No plain text is returned unless its tag is right |
+| `ccm.c`: lengths | Key, nonce and tag are checked, and a sealed message that is no longer than its tag is refused before anything is allocated. The GIL is held throughout |
+| `datagrams.c`: a long datagram | It is cut one byte past the limit, so the parser sees that it is too long |
+| `datagrams.c`: sources | Only the node makes them, they are zeroed first, and both lengths are checked before a send. A tuple keeps the bytes alive while the GIL is released. A failed send skips one answer, and the loop always advances |
+| `Receipt.hedge_s` | It is inside the sealed receipt. A gateway caps it by its own hedge or 5 s, so a node cannot silence one. Nodes wait for the longest that they told within a window. An old node tells none, and zero leaves the gateway's own |
+
+A forged tag costs a new context, which is dearer than a datagram. That was not timed.

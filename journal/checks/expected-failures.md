@@ -4,7 +4,7 @@ A model went through them at 2d4e224f. Tests are in `tests/`, and `…` stands f
 
 ## Lines that were listed as losses or wrong answers
 
-Those on hubs and on bounds are left out. A limit's test has a harmless twin with the same inputs. The twins marked *new* are by this model, which read the others.
+Most on hubs and on bounds are left out. A limit's test has a harmless twin with the same inputs. The twins marked *new* are by this model, which read the others.
 A second model read and ran those of the first table, and accepted all but one: Mosquitto counts all its clients' drops under `$SYS`, so without marks the inputs are equal only if that is forbidden too.
 That count cannot say whose they were. So every queue of 10 or more that no mark checked now gets the notice, where it took 100.
 
@@ -27,6 +27,9 @@ That count cannot say whose they were. So every queue of 10 or more that no mark
 | An alert's newest step is out of reach | Limit | `alerts/test_gaps.py`, `test_recut_gaps.py::…the_same_blocks_as…` |
 | Frozen sensors | Limits | `screening/test_frozen.py::…the_same_reports_as…` |
 | A second `dark` opening | Limit. Both cases run, and are equal by construction | `alerts/test_stoppages.py::…ends_as_replaced…` |
+| A `restated` opening comes again | Limit. Both cases run, and [a second model](fourth-reading.md#lines-that-became-limits) accepts it | `alerts/test_returns.py::…same_inputs_as_one_that_is_owed` |
+| An undated message passes for a steady sensor's next | Limit. Only the harmless case runs | `hub/test_agreement.py::…is_a_steady_sensors_next` |
+| `observed` falls for a sensor that proves fast | Limit. Both cases run | `hub/test_summary.py::…that_jitter_had_filled` |
 | `over` for 30 s after a hazard | Limit | `alerts/test_evaluator.py::…as_one_that_goes_on` |
 | All disks are lost; a rule or mute is missed | Limits | `node/test_twin_starts.py` |
 | A running mean counts | Limit | `partners/test_readings.py::…fast_sender`, `…looks_final…` |
@@ -58,20 +61,19 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 
 ## Expected failures
 
-`grep -rn xfail tests` lists them. Only the first seven are wrong answers or losses.
+`grep -rn xfail tests` lists them. Wrong answers and losses are in bold.
 
 | Test, in `tests/` | Class | What happens |
 |---|---|---|
-| `hub/test_twins.py::test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first` | **Wrong answer** | The reading counts in two windows |
-| `hub/test_twins.py::test_a_restamped_copy_across_a_close_counts_once_though_it_is_posted_to_a_twin_that_is_cut_off` | **Wrong answer** | The same |
-| `hub/test_twins.py::test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_once` | **Wrong answer** | The reading counts in two windows |
-| `hub/test_twins.py::test_a_reordered_message_counts_once_though_the_hub_that_dated_it_dies_before_its_twin_gets_it` | **Wrong answer** | The same |
-| `hub/test_twins.py::test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_before_it_gets_it` | **Loss** | The twin has left it to that hub |
-| `hub/test_inputs.py::test_a_post_with_a_newly_listed_kind_counts_or_is_refused_while_the_list_may_be_old` | **Loss** | The hub takes it for a value that nobody wants |
-| `alerts/test_returns.py::test_an_alert_that_has_ended_is_not_opened_under_another_key_if_peers_stay_silent` | **Wrong answer** | An ended alert's opening comes again under a new key |
-| `screening/test_memory.py::test_one_silent_suspect_widens_its_district_by_no_more_than_a_source_on_it` | Width, and a regression | A revision keeps the outage's room: 6.97 wide, where ec1130d2 gives 0.40 |
+| `hub/test_twins.py::test_a_restamped_copy_across_a_close_counts_once_though_it_is_posted_to_a_twin_that_is_cut_off` | **Wrong answer** | The reading counts in two windows |
+| `hub/test_twins.py::test_a_burst_at_a_twin_that_is_cut_off_lowers_no_results_periods`, with four periods | **Wrong answer** | A revision has two periods, where the version before had three |
+| `hub/test_summary.py::test_on_a_pole_gateway_too_such_a_reading_lowers_no_count` | **Wrong answer** | A third reading lowers two periods to one |
+| `hub/test_inputs.py::test_a_message_that_awaits_an_edit_outlives_both_disks_in_turn_or_a_hub_is_unsafe_to_stop`, with no ticks | **Loss** | The value of a new device or kind never counts |
+| `hub/test_agreement.py::test_no_hub_names_a_reordered_message_that_has_counted` | **A false alarm** | `uncounted.csv` lists a reading that counted, which counts twice if it is sent again |
+| `formats/test_release_points.py::test_a_points_first_view_keeps_its_bound` | A changed answer | In a window of ec1130d2's, the upper end is 99.6 µg/m³, where that release gives 73.2. The mean is the same |
 | `alerts/test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started` | Delay | The verdict is `undecided` for up to three windows |
 | `alerts/test_recut_gaps.py::test_a_new_cell_can_end_alerts_though_that_window_never_comes` | Delay | An all-clear waits for 30 windows |
+| `alerts/test_returns.py::test_an_ended_alert_that_awaits_silent_peers_is_told_before_a_later_one` | Order, and a regression of 063cb3be | The ended alert waits for its receipts, and the new hazard does not. Its all-clear then waits until it is true |
 | `alerts/test_returns.py::test_a_node_whose_peers_are_dead_posts_an_open_alert_again_for_an_alertmanager_that_restarts` | Delay | The repeat waits for a majority, and the watchdog has stopped. The next test is its twin |
 | `alerts/test_growth.py::test_it_grows_no_more_after_so_long` | Cost | Memory grows for two days |
 | `archive/test_keeping.py::test_the_last_span_before_a_recut_expires_like_any_other` | Cost | One span outlives `window_days` |

@@ -73,8 +73,9 @@ Both were of be1baf42 with fresh seeds, side by side, **and both failed.** The m
 Every case that was looked at is late data for hours ago, which the archive evicts, and is a delay. In `failures`, a reading that was confirmed at 10:21:00 counted at 10:25:04, two minutes after the last fault, and the second audit
 lacked none. In `upgrade`, the two that were followed counted after about three minutes. The audit allows a minute after the last fault. The guarantees give late data no deadline, but the archive's page says "at once".
 The archiver brings such hours back at the lowest priority, so crowded cores were the first guess. To test that, both seeds were started again with the whole rig's priority raised.
-**`upgrade` failed again:** SQL had caught up, but 33 results lacked a reading. The one that was followed came while a replica was being restored, and counted 110 s later. **`failures` failed again too:** every reading counted, but SQL was behind in 329 of 9,756 results. So crowding makes both delays worse, and does not explain them.
-Each slow reading that was followed came while a replica was restored or full. The cause is not traced. It is among the known issues, with no failing test.
+**`upgrade` failed again:** SQL had caught up, but 33 results lacked a reading. The one that was followed came while a replica was being restored, and counted 110 s later. **`failures` failed again too:** every reading counted, but SQL was behind in 329 of 9,756 results. Each slow reading that was followed came while a replica was restored or full.
+
+Later runs of both seeds traced the delays to [the archiver's queue](../archive-delays.md), and not to those faults.
 
 ## Finds
 

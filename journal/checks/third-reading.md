@@ -151,3 +151,12 @@ By another model that wrote none of them, up to 1233faea. It ran the two tests o
 The other changes only add tests. Four are new strict expected failures, each with a line in the known issues: the width above, a reordered message that counts twice,
 a new kind that a hub passes over, and an ended alert that is opened again. The last three are two wrong answers and a loss.
 [The list](expected-failures.md#expected-failures) lacks the first and the last.
+
+## Two that had no reader
+
+By a model that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `chaos/test_healing.py` expects more faults of spares (0cff93fe) | Stricter. It still compares whole sets, and adds a second site |
+| Bad histories for the checker's new promises (ece3f2b2) | It only adds. The two promises with an empty list each have spoiled records in `chaos/test_ledger.py` |

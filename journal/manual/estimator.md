@@ -88,7 +88,7 @@ since the silence began, beside those further out. So the room grows with a hole
 | Silent sensors of a `linear` kind that lie outside the live ones | Also room on both sides for a front, in a network of 75 m or more. A district has it for the worst direction |
 
 A plume that drifts with the wind can be longer than the stated source. So `plume.margin` also places 256 along the fitted wind, and
-upper bounds allow for those that the rim points to. Smoke at the rim also leaves room for heat. Plumes are placed after 30 s of silence, in a network that is at least
+upper bounds allow for those that the rim points to. For a district, faint smoke counts four times. Smoke at the rim also leaves room for heat. Plumes are placed after 30 s of silence, in a network that is at least
 500 m across, with sensors up to 1 km apart.
 
 ## The likely range

@@ -2,12 +2,11 @@
 
 import asyncio
 from contextlib import suppress
-from functools import partial
 
 import pytest
 
 from tests.alerts.town import NORTH, START, Cell, Disk, town
-from vicinal.alerts.history import linked, records_in
+from vicinal.alerts.history import StoredRecords, linked
 from vicinal.alerts.state import Correction
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import SPAN
@@ -24,7 +23,7 @@ def test_a_correction_in_a_cell_on_other_nodes_is_not_taken_for_untold(elsewhere
     middle.run(30)
     sibling.run(35)
     (told,) = middle.records()
-    records = partial(records_in, Disk(sibling, predecessors=[] if elsewhere else [middle]), patient=True)
+    records = StoredRecords(Disk(sibling, predecessors=[] if elsewhere else [middle]), patient=True)
     with suppress(Unavailable):
         assert list(linked(NORTH, [told.window], Correction, START, records))
 

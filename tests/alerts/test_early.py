@@ -1,12 +1,13 @@
 """A hazard in missed windows is sent once their gap is filled in, and not only with the next close."""
 
 import random
+from collections import Counter
 from dataclasses import replace
 
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.town import HEAT, START, Cell, summary_of, town
+from tests.alerts.town import HEAT, START, Cell, Disk, summary_of, town
 from vicinal.alerts.state import Correction, Verdict, decode
 from vicinal.core.timing import Timing
 
@@ -92,6 +93,33 @@ def test_a_block_that_loses_its_vote_leaves_no_trace():
     assert not fill(cell, 5, cell.replica()).early
     cell.run(70)
     assert not listed(cell)
+
+
+def test_its_review_reads_each_earlier_block_as_often_in_a_city_as_in_one_district(monkeypatch):
+    """Every district has ended alerts within the longest hold, whose records the review must follow."""
+    read, summaries = Counter(), Disk.summaries
+
+    def counting(disk, first, end):
+        read[first, end] += 1
+        return summaries(disk, first, end)
+
+    def blocks_read(districts):
+        names = [f"d{number}" for number in range(districts)]
+        cell = Cell(
+            (edit(AT_ONCE, average_s=10, clear_s=10), edit(HEAT, name="long", duration_s=300)), town(names)
+        )
+        for _ in range(3):
+            cell.run(1, only=None, **HOT)
+            cell.run(6)
+        cell.miss(1)
+        cell.run(2)
+        read.clear()
+        early = decode(cell.build(cell.window - 3, only=None, **HOT).alerts).early
+        assert {each.district for each in early} == set(names)
+        return read.total()
+
+    monkeypatch.setattr(Disk, "summaries", counting)
+    assert blocks_read(12) == blocks_read(1)
 
 
 def test_below_level_4_it_waits_for_the_next_close_and_the_format_stays():

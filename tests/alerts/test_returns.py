@@ -240,9 +240,146 @@ def test_an_alert_that_has_ended_is_not_opened_under_another_key_while_peers_are
     assert told_again_from_an_empty_disk(tmp_path, inbox, silent_s=20) == ["warned", "opened", "cleared"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only receipts say which key its opening had")
 def test_an_alert_that_has_ended_is_not_opened_under_another_key_if_peers_stay_silent(tmp_path, inbox):
     assert told_again_from_an_empty_disk(tmp_path, inbox, silent_s=60) == ["warned", "opened", "cleared"]
+
+
+async def restated_and_ended(nodes, *ranks):
+    nodes.cell.run(4, mean=36)
+    go_back(nodes, dict(nodes.cell.summaries))
+    nodes.start(*ranks)
+    await publish(nodes.cell, 4, mean=36)
+    await publish(nodes.cell, 12)
+    await publish(nodes.cell, 2)
+    await nodes.stop()
+
+
+@pytest.mark.parametrize("returning", [(0, 1), (0, 1, 2)])
+def test_where_no_node_in_reach_has_receipts_an_alert_that_may_have_been_restated_comes_only_as_its_ending(
+    tmp_path, inbox, returning
+):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        await restated_and_ended(nodes, 0, 1, 2)
+        for rank in returning:
+            shutil.rmtree(tmp_path / str(rank))
+        nodes.start(*returning)
+        for _ in range(8):
+            await publish(nodes.cell, 1)
+        await nodes.stop()
+
+    play(story())
+    assert [each.event for each in inbox] == ["warned", "opened", "cleared", "cleared"]
+    assert inbox[3].key == inbox[2].key and inbox[3].alert.opened == inbox[1].alert.opened
+
+
+def test_a_node_that_slept_through_a_restated_alert_does_not_open_it_while_it_is_cut_off(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.start(2)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        await restated_and_ended(nodes, 0, 1)
+        await asyncio.sleep(60)
+        for ranks in (2,), (0, 1):
+            nodes.start(*ranks)
+            await asyncio.sleep(120)
+        await nodes.stop()
+
+    play(story())
+    assert inbox.events == ["warned", "opened", "cleared"] and inbox[1].restated
+
+
+@pytest.mark.parametrize("silent_s", [0, 20, 120])
+def test_a_webhook_that_was_down_gets_the_opening_of_an_ended_alert_once_a_peer_shows_that_it_is_owed(
+    tmp_path, inbox, silent_s
+):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        inbox.down = True
+        nodes.start(0, 1, 2)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        await restated_and_ended(nodes, 0, 1, 2)
+        shutil.rmtree(tmp_path / "0")
+        inbox.down = False
+        nodes.start(0)
+        await asyncio.sleep(silent_s)
+        nodes.start(1, 2)
+        for _ in range(6):
+            await publish(nodes.cell, 1)
+        await nodes.stop()
+
+    play(story())
+    assert inbox.events == ["warned", "opened", "cleared"]
+
+
+def test_an_ended_alert_that_awaits_silent_peers_holds_up_no_new_hazard_for_long(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.start(2)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        await restated_and_ended(nodes, 0, 1)
+        nodes.start(2)
+        await asyncio.sleep(60)
+        await publish(nodes.cell, 4, mean=36)
+        await nodes.stop()
+
+    play(story())
+    assert inbox[-1].event == "opened" and inbox[-1].alert.id != inbox[0].alert.id
+    assert inbox.events == ["warned", "opened", "cleared", "warned", "opened"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new hazard does not wait for silent peers")
+def test_an_ended_alert_that_awaits_silent_peers_is_told_before_a_later_one(tmp_path, inbox):
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        inbox.down = True
+        nodes.start(2)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        await restated_and_ended(nodes, 0, 1)
+        inbox.down = False
+        nodes.start(2)
+        await asyncio.sleep(60)
+        await publish(nodes.cell, 4, mean=36)
+        nodes.start(0, 1)
+        await publish(nodes.cell, 6, mean=36)
+        await nodes.stop()
+
+    play(story())
+    assert inbox.events == ["warned", "opened", "cleared", "warned", "opened"]
+
+
+@pytest.mark.parametrize("was_down", [True, False])
+def test_a_restated_opening_whose_receipts_are_all_out_of_reach_has_the_same_inputs_as_one_that_is_owed(
+    tmp_path, inbox, was_down
+):
+    """Node 2 was away for the whole alert. Of the two that sent it, one is dead and one has lost its disk."""
+    nodes = Nodes(tmp_path, WARY, webhooks=("http://hook",))
+
+    async def story():
+        nodes.start(2)
+        await publish(nodes.cell, 2)
+        await nodes.stop()
+        inbox.down = was_down
+        await restated_and_ended(nodes, 0, 1)
+        shutil.rmtree(tmp_path / "1")
+        inbox.down = False
+        inbox.clear()
+        nodes.start(1, 2)
+        for _ in range(3):
+            await publish(nodes.cell, 1)
+        await nodes.stop()
+
+    play(story())
+    assert inbox.events == ["warned", "opened", "cleared"] and not inbox[1].restated
 
 
 def test_an_open_alert_is_restated_even_if_no_peer_ever_answers(tmp_path, inbox):

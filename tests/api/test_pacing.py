@@ -102,6 +102,24 @@ def test_the_poller_sleeps_through_scattered_reads_but_not_through_readers_in_a_
     assert len(on_ticks) == 36 and any(on_ticks) != looping and not all(on_ticks[6:])
 
 
+def test_a_sleeping_poller_wakes_only_to_begin_a_round(monkeypatch):
+    steps = []
+    monkeypatch.setattr(poller.Poller, "_poll", lambda _: steps.append("look") or 0)
+
+    async def scene():
+        rounds = SimpleNamespace(gather_s=0.02, flush=lambda: steps.append("round"))
+        port, (ours, theirs) = poller.Poller(SimpleNamespace(rounds=rounds)), socket.socketpair()
+        with ours, theirs:
+            port.add(ours.fileno(), None, None)
+            rounds.on_gathered()
+            while port._tick:
+                await asyncio.sleep(0.01)
+            port.close()
+
+    asyncio.run(scene())
+    assert steps == ["look", "round"] * poller.EMPTY_TICKS
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_an_answer_is_sent_in_full_pieces_however_it_is_made_up(seed, monkeypatch):
     monkeypatch.setattr(streaming, "PIECE_BYTES", 8)

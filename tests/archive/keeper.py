@@ -90,8 +90,8 @@ class _Inline(Executor):
 
 
 class _Child:
-    def __init__(self, site_path, _, data_dir):
-        self._work = Work(Site.open(site_path, data_dir), data_dir)
+    def __init__(self, site_path, _, data_dir, niceness=19):
+        self._work, self.niceness = Work(Site.open(site_path, data_dir), data_dir), niceness
 
     async def call(self, *job):
         await asyncio.sleep(0.01)

@@ -68,6 +68,7 @@ class Lone:
 
     def archive(self, steps=2):
         for _ in range(steps):
+            self.past.run(self.archiver.bring_back())
             self.past.run(self.archiver.step(self.horizons))
         return self
 

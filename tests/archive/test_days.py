@@ -1,7 +1,9 @@
 """Compacted days give the same history and reports as spans do: in the cache, evicted, and expired."""
 
+import zlib
 from zoneinfo import ZoneInfo
 
+import msgspec
 import pytest
 
 from tests.api.rig import until
@@ -15,6 +17,7 @@ from vicinal.replication.store import Value
 from vicinal.report.calendar import Calendar, DayParts
 from vicinal.report.hours import HourReader
 from vicinal.report.tables import SCOPES, figures_table
+from vicinal.results import hour_table
 
 WANTED = builder._wanted
 ZONE = "Asia/Kolkata"
@@ -70,6 +73,22 @@ def test_compacted_days_change_no_answer_and_stand_in_for_their_spans(past, monk
     for path in past.store.glob("spans/*/*/*.tallies"):
         path.unlink()
     assert (list(map(past.rows, paths)), reported(past, *LOCAL_DAY)) == day
+
+
+def test_days_of_hours_that_the_last_release_compacted_are_not_built_again(past, monkeypatch):
+    """0.4.0.dev2 wrote format 1, edition 2 and formula 1, without the last column."""
+    stored, before = hour_table._stored, reported(past)
+    with monkeypatch.context() as patch:
+        patch.setattr(hour_table, "_stored", lambda table: msgspec.structs.astuple(stored(table))[:11])
+        patch.setattr(days, "_head_of", lambda label, data: f"{label} 1.2 1 {zlib.crc32(data):x}".encode())
+        compact(past)
+    catalog = Catalog(past.site, past.site.data_dir("n1"), reads_archive=True)
+    blocks, files = catalog.blocks(past.cell), days.DayFiles(catalog, past.cell)
+    kept = list(map(files.hour_tables, days.finished_days(past.site, blocks.spans(), blocks.evicted())))
+    assert len(kept) == 2 and all(kept)
+    assert all(table.heard is None for each in kept for table in hour_table.decode(each))
+    past.forget()
+    assert reported(past) == before
 
 
 def test_a_compacted_day_gives_way_to_damage_late_data_and_retention(past):

@@ -1,6 +1,7 @@
 """The desk's routes: who is let in, what the log keeps, and what a repeat does."""
 
 import itertools
+import json
 import time
 from contextlib import closing
 from types import SimpleNamespace
@@ -21,6 +22,7 @@ from tests.desk.office import (
     serving,
     write_desk_settings,
 )
+from tests.site.cities import vicinal
 from vicinal.core.errors import InputError
 from vicinal.desk.enrolment import revoke_keys
 from vicinal.desk.requests import Acknowledge, Mute
@@ -122,6 +124,16 @@ def test_a_revoked_desk_takes_nothing(office, rig):
     void = HOURS | {"action": "void", "sensor_id": office.own, "reason": "wet"}
     assert [office.ask("/v1/mutes", office.mute)[0], office.ask("/v1/amendments", void)[0]] == [403, 403]
     assert office.desk.entries() == []
+
+
+def test_a_desk_adds_no_role_to_the_credentials_that_older_nodes_cannot_read(office, rig):
+    file = rig.site.path / "credentials.json"
+    held = json.loads(file.read_bytes())["grants"]["held"]
+    assert [each["role"] for each in held if office.tmp_path.name in each["name"]] == ["reader"]
+    vicinal("credentials", "revoke", rig.site.path, "--desk", office.tmp_path.name, code=None)
+    grants = json.loads(file.read_bytes())["grants"]
+    assert any(office.tmp_path.name in each["name"] for each in grants["ended"])
+    assert {each["role"] for each in grants["held"] + grants["ended"]} == {"gateway", "reader", "node"}
 
 
 def test_amendments_keep_to_their_authors_districts_and_can_be_undone(office):

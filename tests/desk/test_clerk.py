@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from tests.desk.office import ANA, FIELD, killed_at, new_bundle, open_desk, plain_rows, write_desk_settings
-from tests.node.tier import Tier, until
+from tests.node.tier import Tier, status_of, until
 from tests.site.cities import vicinal
 from vicinal.admin.batches import Batch, MuteChange, apply_batch
 from vicinal.admin.client import AdminClient
@@ -20,6 +20,7 @@ from vicinal.desk.requests import EditSensors, Mute
 from vicinal.logbook.book import OFFERS, WAITING, Logbook, name_of
 from vicinal.logbook.settings import read_desk_settings
 from vicinal.recording.row_changes import RowChange
+from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 from vicinal.synth import make_city
 
@@ -192,6 +193,17 @@ def test_with_a_node_down_mutes_pass_and_rows_wait_through_a_recut_with_the_reas
     assert len(office.site.plans) == 2
 
 
+def test_rules_and_settings_that_the_operator_has_yet_to_apply_are_not_signed(office):
+    before = office.site.shared
+    (office.path / "alerts.toml").write_text("[[rules]]\nname = 'draft'\nkind = 'pm25'\nthreshold = 1\n")
+    write_settings(office.path, msgspec.structs.replace(office.site.settings, lateness_days=2))
+    lines = office.finish(office.edit(office.move(office.own[0])), office.mute(sensor_id=office.own[1]))
+    assert [line.state for line in lines] == ["applied", "applied"]
+    assert msgspec.structs.replace(office.site.shared, mutes=before.mutes) == before
+    vicinal("apply", office.path)
+    assert (office.site.shared.rules[-1].name, office.site.shared.lateness_days) == ("draft", 2)
+
+
 def test_a_revoked_desk_a_forged_entry_and_an_unknown_key_change_nothing(office):
     first, older = office.site.newest.number, shutil.copytree(office.path, office.root / "older")
     forged, waiting = office.edit(office.move(office.own[0])), office.mute(sensor_id=office.own[1])
@@ -231,6 +243,11 @@ def test_after_a_restore_of_every_node_the_clerk_waits_for_a_person(office):
         return all("lost its disk, or a change" in office.desk.line(key).detail for key in keys)
 
     until(refusals)
+    for _ in range(3):  # Neither another try nor a survey of the chain may release the nodes.
+        office.ahead_s += clerk.SURVEY_S
+        assert refusals()
+        time.sleep(0.5)
+    assert [status_of(f"{url}/readyz")[0] for url in tier.site.reader_urls()] == [503] * 3
     vicinal("apply", office.path)
     assert [line.state for line in office.finish(*keys, clerk=waiting)] == ["applied", "applied"]
     assert plain_rows(Site.open(older).newest.city)[office.own[1]] != office.rows[office.own[1]]

@@ -37,6 +37,11 @@ def test_a_fire_of_the_stated_strength_keeps_the_promise_also_in_a_short_run():
     assert_holds(unseen.town(unseen.Shape(6, 4, each=(12,), minutes=15), "fire", 9, 1, seed=1))
 
 
+def test_districts_hold_while_smoke_that_the_rim_hardly_shows_drifts_over_them():
+    """It adds more to one than the stated bell could."""
+    assert_holds(BUILDERS["synth"]("upwind", 100, 30, 43005103), each_scope=True)
+
+
 def test_a_front_into_a_hole_of_60_gateways_keeps_the_promise():
     assert_holds(unseen.town(unseen.Shape(16, 12, each=(4,), minutes=17), "front", 60, 1, seed=1))
 

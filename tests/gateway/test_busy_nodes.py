@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import closing
 from unittest.mock import Mock
 
@@ -17,7 +18,9 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.patience import KeptPatience
+from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link, _Connection
+from vicinal.gateway.uplink.sender import Uplink
 from vicinal.node.ingest.server import GatewayServer, listen
 from vicinal.site.auth.tls import CURVES, gateway_server_context
 
@@ -164,6 +167,27 @@ def test_a_gateway_whose_file_has_no_patience_paces_its_first_dial_after_a_resta
     monkeypatch.setattr(Link, "connect", noting)
     run_until(centre, lambda: paces_s)
     assert (centre.file.patience_s, paces_s[0]) == (0, 5)
+
+
+def test_a_gateway_that_restarts_with_a_verified_clock_calls_at_once(centre, monkeypatch):
+    """Its first chores may come only after the next close, which would then not wait for it."""
+
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    async def story():
+        first = centre.replicas[0]
+        async with centre.running():
+            async with gateway_of(centre):
+                await until(centre.windows)
+            for owner, name in (Gateway, "_do_chores"), (Gateway, "_close_windows"), (Uplink, "_drain"):
+                monkeypatch.setattr(owner, name, never)
+            restarted_s = time.time()
+            async with gateway_of(centre):
+                await until(lambda: any(batch.sent_s > restarted_s for _, batch in first.batches))
+        assert first.batches[-1][1].steady and not first.batches[-1][1].reports
+
+    uvloop.run(story())
 
 
 @pytest.mark.parametrize("default_s, told_s", [(0, 0.08), (5, 0.08), (0, -1.0), (0, float("nan"))])

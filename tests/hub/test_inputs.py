@@ -4,11 +4,16 @@ import json
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from tests.hub.world import START_S, World, inputs_of, lists_of, message, roster
+from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.reports.report import decode_report
+from vicinal.core.sensors.hub_list import Group
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import Field
+from vicinal.hub import held
+from vicinal.hub.lists import KIND_MASK, Lists
 from vicinal.hub.ticks import Tick
 
 TIMING = Timing(2, 2)
@@ -78,7 +83,6 @@ def test_a_post_that_names_an_unknown_device_is_refused_whole_while_the_list_may
     assert [each[:2] for each in answers] == [(503, 0), (202, 1)] and world.means() == {("d1", 1): 7}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only unknown devices wait for a newer list")
 def test_a_post_with_a_newly_listed_kind_counts_or_is_refused_while_the_list_may_be_old():
     world, answers = World(lists_of(TIMING, (0, [roster("a", ["d0"], ["pm25"])])), hubs=1), []
     (hub,) = world.hubs.values()
@@ -89,6 +93,173 @@ def test_a_post_with_a_newly_listed_kind_counts_or_is_refused_while_the_list_may
     hub.core.posting.is_list_confirmed, world.nodes.is_up = True, True
     world.run(6)
     assert answers[0][0] == 503 or world.means("noise")
+
+
+DUST = [f"d{n}" for n in range(6)]
+BEFORE = 0, [roster("a", DUST, ["pm25"])]
+AFTER = FIRST, [roster("a", DUST, ["pm25", "noise"]), roster("b", ["new"])]
+
+
+def behind_an_edit(**options):
+    world = World(lists_of(TIMING, BEFORE), **options)
+    world.nodes.is_up = False
+    world.run(2.5)
+    return world
+
+
+def hear_edit(world, lists=None):
+    world.lists, world.nodes.is_up = lists or lists_of(TIMING, BEFORE, AFTER), True
+    for hub in world.hubs.values():
+        if hub.core:
+            hub.core.follow(world.lists)
+    world.run(8)
+    assert {each[0] for each in world.nodes.results.values()} == {1}
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "wipe", "both wiped in turn"])
+@pytest.mark.parametrize("way", ["post", "post with a key", "mqtt"])
+@pytest.mark.parametrize("is_dated", [True, False])
+def test_the_values_of_a_newly_listed_kind_count_once_the_hubs_hear_of_the_edit(is_dated, way, fault):
+    world, answers, dusty = behind_an_edit(), [], DUST[way == "mqtt" :]
+    first, second = world.hubs.values()
+    for n, device in enumerate(DUST):
+        fields = (
+            {"noise": 50 + n}
+            | {"pm25": 5 if device in dusty else None}
+            | ({"time": START_S + 2} if is_dated else {})
+        )
+        if way == "mqtt":
+            world.publish(device, **fields)
+        else:
+            first.post(message(device, **fields), answers, b"k" if way.endswith("key") else b"")
+    world.run(3)
+    assert [each[0] for each in answers] == [202] * 6 * (way != "mqtt")
+    assert first.tally.counts["parsed_messages"] < first.tally.counts["messages"] - 2
+    if way.endswith("key"):
+        second.post(
+            message("d0", noise=50, pm25=5, **({"time": START_S + 2} if is_dated else {})), answers, b"k"
+        )
+        world.run(1)
+    for hub in {"restart": [first, second], "wipe": [first], "none": []}.get(fault, [first, second]):
+        if fault.startswith("both") and way == "mqtt" and hub is second:
+            break  # Each hub holds its own copy from the broker.
+        hub.kill(wipe=fault != "restart")
+        hub.start()
+        world.run(3)
+    hear_edit(world)
+    assert world.means("noise") == {(device, 1): 50 + n for n, device in enumerate(DUST)}
+    assert world.means() == {(device, 1): 5 for device in dusty}
+    assert not first.uncounted and not second.uncounted
+
+
+NO_TICKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ticks show what a twin heard")
+
+
+@pytest.mark.parametrize(
+    ("device", "kind", "has_ticks"),
+    [("d0", "noise", True), ("new", "pm25", True), pytest.param("new", "pm25", False, marks=NO_TICKS)],
+)
+def test_a_message_that_awaits_an_edit_outlives_both_disks_in_turn_or_a_hub_is_unsafe_to_stop(
+    device, kind, has_ticks
+):
+    world = behind_an_edit()
+    world.passes_ticks = has_ticks
+    world.publish(device, time=START_S + 2, **{kind: 50})
+    for hub in world.hubs.values():
+        world.run(6)
+        if not hub.core.lacks_cover(hub.now):
+            hub.kill(wipe=True)
+            hub.start()
+    world.publish("d1", pm25=5)
+    world.run(6)
+    hear_edit(world)
+    assert (device, 1) in world.means(kind)
+
+
+def test_a_hub_that_alone_holds_such_a_message_is_safe_to_stop_once_its_list_is_confirmed():
+    world = behind_an_edit()
+    first, second = world.hubs.values()
+    world.publish("new", time=START_S + 2, pm25=50)
+    world.run(3)
+    assert not first.core.lacks_cover(first.now)
+    first.kill(wipe=True)
+    first.start()
+    world.run(6)
+    assert "h1 may lack messages" in second.core.lacks_cover(second.now)
+    second.core.streams.forget_unread(world.now_s, second.now)
+    assert not second.core.lacks_cover(second.now)
+
+
+def test_a_value_counts_whose_kind_the_site_lacked_until_the_edit():
+    world, radon = behind_an_edit(), replace(DEFAULT_KINDS.named("pm25"), name="radon", code=30)
+    world.publish("d0", pm25=5, radon=7)
+    world.hubs["h1"].post(message("d1", pm25=5, radon=8), [])
+    world.run(1)
+    given = lists_of(TIMING, BEFORE, AFTER).given
+    own = roster("a", ["d0", "d1"], ["pm25", "noise"])
+    own = replace(own, kinds=(DEFAULT_KINDS.named("pm25").code, radon.code) * 2)
+    term = replace(given.terms[1], kinds=Kinds((*DEFAULT_KINDS, radon)), groups=(Group(own, ("n1",)),))
+    for hub in world.hubs.values():
+        hub.core.follow(Lists(replace(given, terms=(given.terms[0], term)), TIMING))
+        hub.is_proved = False  # The stand-in for the nodes knows only the default kinds.
+    world.run(1)
+    for hub in world.hubs.values():
+        readings = hub.reporter.everything_in(FIRST + 1)[1]
+        assert sorted(readings.value[readings.key & KIND_MASK == radon.code]) == [7, 8]
+
+
+def test_what_a_post_was_told_is_refused_does_not_count_later_beside_the_copy_that_it_sends():
+    world, answers = behind_an_edit(), []
+    post = b"[%b,%b]" % (message("d0", pm25=5, noise=50), message("new", pm25=6))
+    world.hubs["h1"].post(post, answers)
+    world.run(1)
+    hear_edit(world)
+    assert (
+        answers[0][0] == 422 and world.means() == {("d0", 1): 5} and world.means("noise") == {("d0", 1): 50}
+    )
+
+
+@pytest.mark.parametrize(("is_confirmed", "status"), [(True, 422), (False, 503)])
+def test_a_post_with_only_an_unlisted_kind_is_refused_and_not_kept(is_confirmed, status):
+    world, answers = behind_an_edit(), []
+    world.hubs["h1"].core.posting.is_list_confirmed = is_confirmed
+    world.hubs["h1"].post(message("d0", noise=50), answers)
+    world.publish("d1", pm25=5)
+    world.run(1)
+    hear_edit(world)
+    assert answers[0][0] == status and not world.means("noise")
+
+
+def test_without_ticks_a_newly_listed_device_or_kind_counts_by_its_stamp():
+    world = behind_an_edit()
+    world.passes_ticks = False
+    for hub in world.hubs.values():
+        hub.connect()
+    world.publish("new", pm25=6, time=world.now_s)
+    world.publish("d0", noise=50, time=world.now_s)
+    world.run(25)
+    hear_edit(world)
+    assert world.means() == {("new", 1): 6} and world.means("noise") == {("d0", 1): 50}
+
+
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_a_surplus_that_found_no_room_crowds_out_no_other_and_is_named_only_after_an_edit(
+    is_edited, monkeypatch
+):
+    monkeypatch.setattr(held, "UNREAD_BYTES_MAX", 100)
+    world, answers = behind_an_edit(hubs=1), []
+    hub = world.hubs["h1"]
+    for device in DUST:
+        hub.post(message(device, pm25=5, noise=50), answers)
+        world.run(0.1)
+    world.publish("new", pm25=6, time=world.now_s)
+    world.run(1)
+    hub.kill()
+    hub.start()
+    hear_edit(world, None if is_edited else world.lists)
+    hub.core.streams.forget_unread(world.now_s, hub.now)
+    assert [each[0] for each in answers] == [202] * 6 and (("new", 1) in world.means()) == is_edited
+    assert any("5 messages had been let go" in each for each in world.losses()) == is_edited
 
 
 def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():

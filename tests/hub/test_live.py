@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -13,10 +14,11 @@ import pytest
 from tests.gateway.broker import Mosquitto, RabbitMQ, needs_mosquitto, needs_rabbitmq
 from tests.hub.network import TOKEN, Devices, Network, misfits
 from tests.node.tier import until
-from tests.site.cities import country, vicinal
+from tests.site.cities import country, vicinal, write_list
 from vicinal.core.timing import Timing
 from vicinal.hub import log
 from vicinal.hub.packets import Version3
+from vicinal.schema.errors import NotPublished
 from vicinal.site import paths
 
 pytestmark = pytest.mark.live
@@ -82,6 +84,42 @@ def test_a_short_queue_that_overflows_while_all_hubs_are_away_is_named(tmp_path,
             until(lambda: "dropped messages that no hub heard" in vicinal("status", net.site.path, code=None))
         else:
             assert not any(net.metrics(name)["broker_gaps_total"] for name in net.urls)
+
+
+@needs_mosquitto
+def test_hubs_that_have_missed_an_edit_count_the_kind_that_it_added_though_one_loses_its_disk(tmp_path):
+    rows = country(8, kinds=2)
+    before = [row for row in rows if row[3] != "pm25" or row[0] == "dev7"]
+    with Mosquitto(tmp_path) as broker, Network(tmp_path / "site", before, broker.port, TIMING) as net:
+        net.tier.start()
+        net.start()
+        net.await_twins()
+        for hub in net.hubs.values():
+            hub.send_signal(signal.SIGSTOP)
+        edited = write_list(tmp_path / "list.csv", rows, gateways=False)
+        vicinal("apply", net.site.path, "--sensors", edited)
+        net.tier.kill()
+        time.sleep(4 * TIMING.window_s)
+        for hub in net.hubs.values():
+            hub.send_signal(signal.SIGCONT)
+        until(lambda: all(net.ask(name, "/readyz")[0] == 200 for name in net.urls))
+        time.sleep(3)  # What comes just after a pause may have waited through it.
+        devices = Devices([f"dev{n}" for n in range(8)], broker.port, net.urls.values(), TIMING.period_s)
+        (sending := threading.Thread(target=devices.run)).start()
+        time.sleep(6)
+        devices.is_stopping = True
+        sending.join()
+        net.wipe("h1")
+        net.tier.start()
+        net.start("h1")
+        assert all(each.confirmed_s for each in devices.sent)
+        first, last = (TIMING.window_at(devices.sent[at].sent_s) for at in (0, -1))
+
+        def counts_all():
+            with suppress(NotPublished):
+                return not misfits(devices.sent, net.exact(range(first - 1, last + 2)), TIMING)
+
+        until(counts_all, 60)
 
 
 SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM}

@@ -1,14 +1,19 @@
 """A hub's reports, beside a gateway's."""
 
+from itertools import combinations_with_replacement
+
 import numpy as np
 import pytest
 
+from tests.gateway.completing import Street
 from tests.hub.world import START_S, World, lists_of, report_of, roster
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.report import decode_report, error_sds
 from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.hub.readings import Readings
+from vicinal.hub.summary import reports_of
 
 
 @pytest.mark.parametrize("timing", [Timing(10, 10), Timing(10, 2)])
@@ -65,6 +70,46 @@ def test_jitter_fills_each_period_and_a_hole_in_a_fast_rhythm_is_not_exact():
     stamps_s = [0.1 + 0.4 * turn for turn in range(10) if turn != 7]
     found, _ = results_of(Timing(2, 2), stamps_s, range(9))
     assert found == {0: (5, 1, 2, True), 1: (4, 1, 6.5, False)}
+
+
+def test_a_late_post_that_came_in_one_period_with_two_others_lowers_no_count():
+    """A backlog of three posts, as a fault run had them."""
+    stamps_s, values = [4.433, 5.309, 5.83], [9, 2, 4]
+    assert results_of(Timing(6, 2), stamps_s[::2], values[::2])[0] == {0: (2, 2, 6.5, False)}
+    assert results_of(Timing(6, 2), stamps_s, values)[0] == {0: (3, 2, 5, False)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it spreads all of a sensor's readings or none")
+def test_on_a_pole_gateway_too_such_a_reading_lowers_no_count(tmp_path):
+    street = Street(tmp_path, 6, 2)
+    street.play([(4.5, 4.433, 9), (5.9, 5.83, 4)], 15)
+    before = street.ranks[0]
+    street.play([(16, 5.309, 2)], 40)
+    assert street.ranks[0][1] >= before[1]
+
+
+@pytest.mark.parametrize("size", [2, 3, 5, 6])
+def test_no_further_reading_lowers_the_count_of_a_sensor_that_is_no_faster_than_its_period(size):
+    timing, every = Timing(2 * size, 2), range(1, size + 2)
+    cases = [each for taken in every for each in combinations_with_replacement(range(size), taken)]
+    index = lists_of(timing, (0, [roster("g", map(str, range(len(cases))), ["pm25"])])).index_at(0)
+    stamps = np.array(
+        [4000 * period + 500 * turn for each in cases for turn, period in enumerate(each)], "<u4"
+    )
+    keys = index.keys.repeat([len(each) for each in cases])
+    readings = Readings(keys, stamps, stamps.astype("<f4") / 100).distinct()[0]
+    body = reports_of(index, np.array([0]), 7, readings, Readings.joined([]), timing, "site")[0]
+    counts = dict(zip(cases, np.frombuffer(decode_report(body).counts, "<u2").tolist(), strict=True))
+    for case, count in counts.items():
+        assert count <= min(len(case), 3 * len(set(case)))
+        assert all(counts.get(case[:at] + case[at + 1 :], 0) <= count for at in range(len(case))), case
+
+
+def test_a_limit_a_sensor_that_proves_faster_than_its_period_loses_the_periods_that_jitter_had_filled():
+    """Its first three readings are the same as those of a sensor that has sent all, with jitter."""
+    stamps_s = [1.2, 2.1, 3.9, 0.3, 3]
+    assert results_of(Timing(6, 2), stamps_s[:3], range(3))[0] == {0: (3, 3, 1, True)}
+    assert results_of(Timing(6, 2), stamps_s, range(5))[0] == {0: (5, 2, 2, False)}
 
 
 @pytest.mark.parametrize("phase_s", [0, 0.3, 1.9])

@@ -96,6 +96,7 @@ def test_templates_take_usual_messages_and_read_odd_ones_as_the_parser_does(name
         found, due = fast.read(topics, payloads, now_s), slow.read(topics, payloads, now_s)
         assert rows_of(found) == rows_of(due) and len(due.heard.key) > 100
         assert found.strangers == due.strangers and found.problems.keys() == due.problems.keys()
+        assert found.surplus == due.surplus
     assert fast._tally.counts["parsed_messages"] - before < 10
 
 

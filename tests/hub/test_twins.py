@@ -6,24 +6,14 @@ from itertools import combinations
 
 import pytest
 
-from tests.hub.world import MQTT, START_S, STEP_S, World, lists_of, message, roster
+from tests.hub.world import DEVICES, MQTT, START_S, STEP_S, fail, message, world_of
 from vicinal.core.reports.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.hub.streams import Delivery
 
-DEVICES = [f"d{n}" for n in range(12)]
-
-
-def world_of(timing=Timing(2, 2), **options):  # noqa: B008
-    world = World(lists_of(timing, (0, [roster("a", DEVICES[:5]), roster("b", DEVICES[5:])])), **options)
-    world.run(2)
-    for hub in world.hubs.values():
-        assert hub.session.is_subscribed
-    return world
-
 
 def is_copy_across_a_close(later, earlier, timing):
-    """Such a pair depends on its order, as the expected failures below show."""
+    """Such a pair depends on its order, as the one that is reported first counts."""
     is_across = timing.window_at(later[0]) > timing.window_at(earlier[0])
     return is_across and later[0] - earlier[0] < 0.1005 and later[1].items() & earlier[1].items()
 
@@ -80,7 +70,6 @@ def test_any_split_order_and_repetition_gives_the_results_of_one_hub_that_heard_
     assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes cannot take a reading back")
 def test_a_restamped_copy_counts_once_though_the_window_after_its_originals_is_published_first():
     world = world_of()
     for stamp_s in 4.03, 3.97:
@@ -99,6 +88,47 @@ def test_a_restamped_copy_across_a_close_counts_once_though_it_is_posted_to_a_tw
     world.is_cut = False
     world.run(6)
     assert len(world.means()) == 1
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_copy_and_its_original_count_once_in_any_order_through_repeats_and_a_wipe(seed):
+    chance, world = random.Random(seed), world_of()
+    world.run(chance.choice([2, 8]))
+    sends = [(device, *each) for device in DEVICES for each in [(3.97, 8), (4.03, 8), (3, 2), (5, 32)] * 2]
+    for turn, (device, stamp_s, value) in enumerate(chance.sample(sends, len(sends))):
+        world.publish(device, time=START_S + stamp_s, pm25=value)
+        if chance.random() < 0.1:
+            world.run(chance.choice([0.3, 1.5, 3]))
+        if turn == 40:
+            world.run(3)
+            (hub := chance.choice(list(world.hubs.values()))).kill(wipe=True)
+            hub.start()
+            world.run(4)
+    world.run(8)
+    assert {(world.means()[each, 1], world.means()[each, 2]) for each in DEVICES} <= {(5, 32), (2, 20)}
+    assert all(hub.disk.owed_windows() == [] for hub in world.hubs.values())
+
+
+@pytest.mark.parametrize("fault", ["kill", "wipe"])
+def test_a_hub_that_was_away_passes_over_the_late_originals_of_a_copy_that_its_twin_reported(fault):
+    world = world_of()
+    world.hubs["h2"].kill(wipe=fault == "wipe")
+    for stamps_s in (4.03,), (3.95, 3.99):
+        for stamp_s in stamps_s:
+            world.publish("d0", time=START_S + stamp_s, pm25=8)
+        world.run(6)
+    world.hubs["h2"].start()
+    world.run(8)
+    assert world.means() == {("d0", 2): 8} and not world.losses()
+
+
+def test_a_fast_sensors_late_reading_counts_beside_an_equal_one_in_the_next_window():
+    world = world_of()
+    for stamps_s in (4.03, 4.5, 5, 5.5), (3.97,):
+        for stamp_s in stamps_s:
+            world.publish("d0", time=START_S + stamp_s, pm25=8)
+        world.run(6)
+    assert world.means() == {("d0", 1): 8, ("d0", 2): 8}
 
 
 def test_a_restamped_copy_across_a_close_counts_once_if_it_follows_its_original():
@@ -177,29 +207,6 @@ class Senders:
                     assert own and is_exact, device
                     left = [each for each in left if each not in own]
             assert not left, device
-
-
-def fail(world, senders, hub, fault, seconds):
-    if fault == "pause":
-        hub.is_paused = True
-    elif fault == "cut":
-        world.is_cut = True
-    elif fault == "reconnect":
-        hub.step()
-        hub.connect()
-    elif fault in ("commit", "tell"):
-        hub.step(dies_at=fault)
-    else:
-        hub.kill(wipe=fault != "kill")
-    senders.run(seconds)
-    if fault == "all":
-        hub.session.__init__(world.queue_max)
-        hub.has_session = False
-    world.is_cut = False
-    if hub.is_paused:
-        hub.resume()
-    elif not hub.core:
-        hub.start()
 
 
 @pytest.mark.parametrize("seed", [*range(10), 17, 22, 133, 267, 644])
@@ -422,7 +429,7 @@ def test_what_no_hub_can_date_is_withheld_and_named_and_a_retained_message_needs
     assert all("its queue may have overflowed" in each for each in world.losses()) and world.losses()
 
 
-def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_can_take_over():
+def test_messages_that_a_broker_gives_hubs_in_different_orders_count_once_through_a_cut_and_a_wipe():
     world = world_of()
     senders, (first, second) = Senders(world, random.Random(2)), world.hubs.values()
     delayed, add, delay_s = [], second.session.add, 0.2
@@ -445,7 +452,6 @@ def test_once_a_broker_gives_hubs_different_orders_only_one_dates_and_the_other_
     assert "different orders" in second.notices.current()["order"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both file it before they compare")
 def test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_once():
     world = world_of()
     world.run(1.5)
@@ -456,7 +462,6 @@ def test_the_first_message_that_a_broker_gives_hubs_in_different_orders_counts_o
     assert len(world.means()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a junior takes a senior's stretch for its own")
 def test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_before_it_gets_it():
     world = world_of()
     first, second = world.hubs.values()
@@ -469,7 +474,6 @@ def test_a_reordered_message_counts_or_is_named_though_the_hub_that_dates_dies_b
     assert second.uncounted or any(device == "d0" for device, _ in world.means())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a junior takes over by its own order")
 def test_a_reordered_message_counts_once_though_the_hub_that_dated_it_dies_before_its_twin_gets_it():
     world = world_of()
     first, second = world.hubs.values()
@@ -527,3 +531,22 @@ def test_an_overflow_that_a_twin_covers_is_named_and_loses_nothing():
     fail(world, senders, first, "pause", 8)
     senders.check()
     assert "its queue overflowed" in first.notices.current()["gap"]
+
+
+FULLER_WINS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="more readings win")
+
+
+@pytest.mark.parametrize(
+    ("window_s", "spread_s", "burst_s"),
+    [(6, (0.5, 2.5), (4.2, 4.6, 5)), pytest.param(8, (0.5, 2.5, 4.5), (6.2, 6.6, 7, 7.4), marks=FULLER_WINS)],
+)
+def test_a_burst_at_a_twin_that_is_cut_off_lowers_no_results_periods(window_s, spread_s, burst_s):
+    world = world_of(Timing(window_s, 2))
+    world.is_cut = True
+    for name, stamps_s in ("h1", spread_s), ("h2", burst_s):
+        before = dict(world.nodes.results)
+        for stamp_s in stamps_s:
+            world.hubs[name].post(message("d0", time=START_S + stamp_s, pm25=stamp_s), [])
+        world.run(10)
+    ((_, periods_before, *_),), ((_, periods, *_),) = before.values(), world.nodes.results.values()
+    assert periods >= periods_before

@@ -8,6 +8,7 @@ import pytest
 from tests.hub.world import START_S, World, lists_of, message, roster
 from vicinal.core.timing import DAY_S, Timing
 from vicinal.hub import upkeep
+from vicinal.hub.log import POSTS
 from vicinal.hub.upkeep import Upkeep
 
 TIMING = Timing(2, 2)
@@ -77,3 +78,12 @@ def test_windows_leave_the_log_once_the_nodes_no_longer_take_them(world, tmp_pat
     world.steps += round(35 * DAY_S / 0.05) - 140
     do_chores(world, tmp_path)
     assert world.hubs["h1"].disk.oldest_settled() == FIRST + 2
+
+
+def test_a_post_with_a_surplus_leaves_the_log_once_a_node_confirms_the_list_after_it(world, tmp_path):
+    hub, came_s = world.hubs["h1"], world.now_s
+    hub.post(message("d0", pm25=5, battery=3), [])
+    world.run(3)
+    for confirmed, is_kept in ((1, came_s), True), ((2, came_s + 3), True), ((1, came_s + 3), False):
+        do_chores(world, tmp_path, confirmed=confirmed)
+        assert bool(hub.disk.held(0)) == bool(hub.disk.owed(POSTS)) == is_kept

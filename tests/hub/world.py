@@ -13,6 +13,7 @@ from vicinal.core.reports.report_columns import Columns
 from vicinal.core.reports.reportcheck import RosterFacts, find_faults, out_of_range
 from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
 from vicinal.core.sensors.roster import Roster
+from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import HttpSettings, Inputs, MqttSettings
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.claims import tag_of
@@ -34,6 +35,7 @@ START_S = 1_800_000_000
 STEP_S = 0.05
 MQTT, HTTP = "[mqtt]", "[http]"
 KINDS = "temperature", "pm25", "noise"
+DEVICES = [f"d{n}" for n in range(12)]
 
 
 def roster(group, devices, kinds=KINDS, traits=0):
@@ -117,7 +119,7 @@ class SimulatedHub:
             own, self.world.inputs, self.world.lists, self.disk, self.tally, self.notices, self.now
         )
         self.reporter, self.stream = (
-            Reporter(self.disk, "site", self.world.timing),
+            Reporter(self.disk, "site", self.world.timing, bool(twins)),
             self.core.streams.by_name[MQTT],
         )
         self.calls, self.witnessed = {}, None
@@ -188,7 +190,7 @@ class SimulatedHub:
             and self.world.passes_ticks
             and (number := tick_at(self.now.wall_s)) != self.tick.number
         ):
-            self.tick = Tick(self.tick.publisher, self.tick.serial + 1, number)
+            self.tick = self.stream.agreement.next_tick(self.tick, number)
             self.world.broadcast(self.stream.topic, self.tick.signed(self.stream.secret))
         if self.stream.ticks.has_dated or self.awake_s > self.opened_s + 6:
             self.session.is_subscribed = self.stream.ticks.is_subscribed = True
@@ -227,12 +229,13 @@ class SimulatedHub:
         core, world, streams = self.core, self.world, self.core.streams
         self._ask_witnesses()
         while self.is_proved and core.is_ready(self.now) and (task := core.agenda.next_task(self.awake_s)):
-            job = self.reporter.job(core.filing.lists, task.window, task.is_live)
+            job = self.reporter.job(core.filing.lists, task.window, task.is_live, self.awake_s)
             for group, body in job.reports.items() if world.nodes.is_up else ():
                 world.nodes.take(body, job.index.groups[group].roster, world.now_s)
             if job.conflicts:
                 core.filing.count("conflicts", np.array(job.conflicts))
             failed, stored_s = ((), world.now_s) if world.nodes.is_up else (job.reports, 0.0)
+            streams.entry.own += job.verdicts(failed, world.now_s)
             core.agenda.done(task, self.reporter.settle(job, failed, stored_s), False, 0.0, self.awake_s)
         while (window := core.agenda.next_merge()) is not None:
             if window != CLAIMS:
@@ -298,3 +301,34 @@ def report_of(own, timing, values):
     stamps = 2000 * timing.period_s * periods + 1000
     readings = Readings(index.keys[rows], stamps.astype("<u4"), values[rows, periods].astype("<f4"))
     return reports_of(index, np.array([0]), 7, readings.distinct()[0], Readings.joined([]), timing, "site")[0]
+
+
+def world_of(timing=Timing(2, 2), **options):  # noqa: B008
+    world = World(lists_of(timing, (0, [roster("a", DEVICES[:5]), roster("b", DEVICES[5:])])), **options)
+    world.run(2)
+    for hub in world.hubs.values():
+        assert hub.session.is_subscribed
+    return world
+
+
+def fail(world, senders, hub, fault, seconds):
+    if fault == "pause":
+        hub.is_paused = True
+    elif fault == "cut":
+        world.is_cut = True
+    elif fault == "reconnect":
+        hub.step()
+        hub.connect()
+    elif fault in ("commit", "tell"):
+        hub.step(dies_at=fault)
+    else:
+        hub.kill(wipe=fault != "kill")
+    senders.run(seconds)
+    if fault == "all":
+        hub.session.__init__(world.queue_max)
+        hub.has_session = False
+    world.is_cut = False
+    if hub.is_paused:
+        hub.resume()
+    elif not hub.core:
+        hub.start()

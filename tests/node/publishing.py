@@ -54,10 +54,10 @@ class Node:
             for roster in rosters
         ]
 
-    def publish(self, window, reports, overloaded=False):
+    def publish(self, window, reports, overloaded=False, **limits):
         before = self.blocks.get(window)
         built = self.worker.handle(
-            jobs.Build(window, before and (before.summary, before.detail), reports, [], overloaded)
+            jobs.Build(window, before and (before.summary, before.detail), reports, [], overloaded, **limits)
         )
         self.blocks[window] = Value(
             window, before.serial + 1 if before else 1, b"", built.summary, built.detail

@@ -1,6 +1,7 @@
 """How a worker's cells are loaded and saved, with the process and the peers played by the test."""
 
 import asyncio
+import math
 from collections import Counter, deque
 from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
@@ -78,7 +79,7 @@ async def loading(cells, leads=True):
                 peers=SimpleNamespace(
                     heard=lambda: {"n2": SimpleNamespace(able=True)}, ahead=lambda _: not leads
                 ),
-                scheduler=SimpleNamespace(begun=lambda: True),
+                scheduler=SimpleNamespace(begun=lambda: True, calm_s=lambda: 9.0),
                 pace=SimpleNamespace(builds_s=deque()),
                 able=lambda: True,
             )
@@ -157,6 +158,23 @@ def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_t
     assert run_virtual(story()) != refused
 
 
+@pytest.mark.parametrize("gave_up", [False, True])
+def test_a_build_that_gave_up_its_estimates_is_blamed_on_the_cores(gave_up):
+    async def story():
+        async with loading(1, leads=False) as (process, [builder]):
+            await until_ready([builder])
+            replica = builder._replica
+            replica.scheduler.live, replica.state.serial = {1000: True}, lambda _: asyncio.sleep(0, 0)
+            replica.gatherer = SimpleNamespace(
+                age_s=lambda _: 1.0, taking_s=lambda: 99, estimates_by_s=lambda _: 9, lacks=lambda *_: False
+            )
+            process.call = lambda *_: asyncio.sleep(0, jobs.Built(b"", b"", gave_up))
+            await builder.build(1000, None, [])
+            return builder.is_overloaded()
+
+    assert run_virtual(story()) == gave_up
+
+
 @pytest.mark.parametrize(("age_s", "review_s"), [(0.5, 6.5), (12, 1)])
 def test_a_build_has_the_less_time_for_corrections_the_later_it_is(age_s, review_s):
     async def story():
@@ -169,6 +187,38 @@ def test_a_build_has_the_less_time_for_corrections_the_later_it_is(age_s, review
             return [each.job.review_s for each in process.jobs_of(jobs.Build)]
 
     assert run_virtual(story()) == [review_s]
+
+
+@pytest.mark.parametrize(("calm_s", "review_s"), [(0, 1), (2, 2), (8, 3)])
+def test_the_build_of_a_missed_window_may_look_for_hazards_until_the_next_close(calm_s, review_s):
+    async def story():
+        async with loading(1, leads=False) as (process, [builder]):
+            await until_ready([builder])
+            replica = builder._replica
+            replica.scheduler.live, replica.scheduler.calm_s = {}, lambda: calm_s
+            replica.state.serial = lambda _: asyncio.sleep(0, 0)
+            replica.gatherer = SimpleNamespace(age_s=lambda _: 40.0, lacks=lambda *_: False)
+            await builder.build(1000, None, [])
+            return [each.job.review_s for each in process.jobs_of(jobs.Build)]
+
+    assert run_virtual(story()) == [review_s]
+
+
+@pytest.mark.parametrize(("live", "by_s", "limit_s"), [(True, 9, 9), (True, 12, 10), (False, 9, math.inf)])
+def test_only_a_live_build_has_a_time_limit_for_its_estimates(live, by_s, limit_s):
+    async def story():
+        async with loading(1, leads=False) as (process, [builder]):
+            await until_ready([builder])
+            replica = builder._replica
+            replica.scheduler.live = {1000: False} if live else {}
+            replica.state.serial = lambda _: asyncio.sleep(0, 0)
+            replica.gatherer = SimpleNamespace(
+                age_s=lambda _: 2.0, estimates_by_s=lambda _: by_s, lacks=lambda *_: False
+            )
+            await builder.build(1000, None, [])
+            return [(each.job.overloaded, each.job.estimate_s) for each in process.jobs_of(jobs.Build)]
+
+    assert run_virtual(story()) == [(False, limit_s)]
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """A worker builds and revises blocks across edits."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,6 +16,8 @@ from vicinal.core.bounds.estimates import Reason
 from vicinal.core.errors import Unavailable
 from vicinal.core.quantities.kinds import Kind
 from vicinal.core.settings.configuration import Mute, SensorCalibration
+from vicinal.estimator import engine
+from vicinal.estimator.model import KindModel
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.main import CellState
 from vicinal.outages.tracker import has_outage
@@ -127,6 +130,34 @@ def test_an_overloaded_window_is_estimated_long_afterwards_though_its_gateway_is
     row = node.row(hasty, sensor)
     assert 22.9 < row["mean"] < 23.9 and 23.4 < row["likely_hi"] < 24.4 < row["hi"]
     assert 21 < row["lo"] < 23.4  # It reaches back over the town's rise.
+
+
+@pytest.mark.parametrize(("kind_s", "took_s", "in_time"), [(3, 9, True), (4, 8, False), (6, 6, False)])
+def test_a_starved_build_gives_up_its_estimates_in_time_and_gets_them_later(
+    node, kind_s, took_s, in_time, monkeypatch
+):
+    dead, starved, now_s = node.site.newest.city.gateway_ids[4], START + 20, [0.0]
+    for window in range(START, starved):
+        node.publish(window, node.reports(window, value=lambda _: node.random.normal(20, 0.1)))
+    estimate = KindModel.estimate
+
+    def slowly(*given):
+        now_s[0] += kind_s
+        return estimate(*given)
+
+    monkeypatch.setattr(KindModel, "estimate", slowly)
+    monkeypatch.setattr(engine, "time", SimpleNamespace(monotonic=lambda: now_s[0]))
+    health = node.publish(starved, node.reports(starved, only=lambda name: name != dead), estimate_s=10)
+    assert (now_s[0], health.unestimated, health.health["estimator_errors"]) == (took_s, not in_time, 0)
+    assert node.row(starved, node.thermometer(node.site.newest.city.gateway_ids[0]))["mean"] == 20
+    sensor, block = node.thermometer(dead), node.blocks[starved]
+    assert node.row(starved, sensor)["reason"] == (Reason.KNOWN if in_time else Reason.OVERLOADED)
+    built = node.worker.handle(jobs.Estimate((block.summary, block.detail)))
+    node.blocks[starved] = Value(starved, 2, b"", built.summary, built.detail)
+    assert node.row(starved, sensor)["reason"] == Reason.KNOWN
+    reports = node.reports(starved + 1, only=lambda name: name != dead)
+    builds = [jobs.Build(starved + 1, None, reports, [], estimate_s=limit_s) for limit_s in (10, 100)]
+    assert [node.worker.handle(each).gave_up for each in builds] == [not in_time, False]
 
 
 def test_a_restored_model_names_the_blocks_that_it_holds_but_for_the_newest(node):

@@ -70,22 +70,47 @@ def test_no_version_is_given_to_a_second_value(tmp_path, request, nodes, backed_
     assert history(tier.client(), other, live, live + 1)[live]["version"] < SERIAL_GAP
 
 
+def restore_all_but(tier, absent, backups):
+    names = [node.name for node in tier.site.settings.nodes]
+    for name in names:
+        vicinal("backup", *tier.folders(name), "--node", name, "--out", backups / name)
+    tier.kill()
+    for name in names:
+        shutil.rmtree(tier.data(name))
+        folder, *data = tier.folders(name)
+        vicinal("restore", folder, backups / name, "--node", name, *data)
+    names.remove(absent)
+    tier.start(*names)
+    until(lambda: "no answer" not in [problems(tier, name) for name in names])
+
+
 def test_apply_does_not_pass_while_the_folder_lacks_the_floor(make_tier, tmp_path):
     """A second loss would otherwise give the same versions again."""
     tier = make_tier(gateways=4)
-    vicinal("backup", *tier.folders("n1"), "--node", "n1", "--out", tmp_path / "backup")
-    tier.kill()
-    for name in "n1", "n2", "n3":
-        shutil.rmtree(tier.data(name))
-        folder, *data = tier.folders(name)
-        vicinal("restore", folder, tmp_path / "backup", "--node", name, *data)
-    tier.start("n1", "n2")
-    until(lambda: "no answer" not in [problems(tier, name) for name in ("n1", "n2")])
+    restore_all_but(tier, "n3", tmp_path / "backups")
     assert "run this command again once n3 can answer" in vicinal("apply", tier.site.path, code=2)
     tier.start("n3")
     until(lambda: problems(tier, "n3") != "no answer")
     vicinal("apply", tier.site.path)
     assert len(Site.open(tier.site.path).newest.pool.rebuilds) == 1
+
+
+def test_only_nodes_can_change_while_the_folder_lacks_a_floor(make_tier, tmp_path):
+    """n4 is no registrar, so edits can be decided without it. A floor may wait for its replacement."""
+    tier = make_tier(nodes=4, gateways=12, sensors_max=300)
+    restore_all_but(tier, "n4", tmp_path / "backups")
+    said = vicinal("apply", tier.site.path, "--replace-after", 77, code=2)
+    assert "nothing is changed" in said and "n4 can answer" in said
+    assert Site.open(tier.site.path).newest.pool.replace_after_s != 77
+    said = vicinal("apply", tier.site.path, "--add-spare", "127.0.0.1:9", code=2)
+    assert "the change is made" in said and "n4 can answer" in said
+    assert Site.open(tier.site.path).newest.pool.spares == ("n5",)
+    tier.start("n4")
+    until(lambda: problems(tier, "n4") != "no answer")
+    vicinal("apply", tier.site.path, "--replace-after", 77)
+    site = Site.open(tier.site.path)
+    assert site.newest.pool.replace_after_s == 77
+    assert all(site.rebuilt_before(cell.id) for cell in site.newest.cells)
 
 
 def test_a_node_that_dies_just_after_catching_up_has_lost_nothing(make_tier):
@@ -109,3 +134,46 @@ def test_a_node_that_dies_just_after_catching_up_has_lost_nothing(make_tier):
     tier.ready()
     time.sleep(2 * IDLE_S)
     assert not [each for name in tier.processes for each in tier.problems(name) if "may be lost" in each]
+
+
+def test_a_restored_cell_gets_its_floor_though_a_replica_is_given_up(tmp_path, request):
+    tier = ChangingTier(tmp_path, nodes=4, gateways=12, sensors_max=300)
+    request.addfinalizer(tier.close)
+    cell, names = next(each for each in tier.site.newest.cells if "n4" in each.replicas), ["n1", "n2", "n3"]
+    lost = next(name for name in tier.files if name in cell.gateways)
+    tier.start()
+    tier.start_gateways([name for name in tier.files if name != lost])
+    tier.gateways[lost] = gateway = Gateway(tier.files[lost], tmp_path / "lost", listen=False)
+    running = asyncio.run_coroutine_threadsafe(gateway.run(), tier._loop)
+    tier.ready()
+    for name in names:
+        vicinal("backup", *tier.folders(name), "--node", name, "--out", tmp_path / "backups" / name)
+    sensor, window = tier.temperature_sensor(lost), now() + 1
+    exact_throughout(tier.client(), sensor, window, window + 1)
+    before = history(tier.client(), sensor, window, window + 1)[window]
+    del tier.gateways[lost]
+    running.cancel()
+    tier.kill()
+    for name in names:
+        shutil.rmtree(tier.data(name))
+        folder, *data = tier.folders(name)
+        vicinal("restore", folder, tmp_path / "backups" / name, "--node", name, *data)
+    tier.start(*names)
+    until(lambda: "no answer" not in [problems(tier, name) for name in names])
+    vicinal("apply", tier.site.path, "--lost", "n4")
+    assert Site.open(tier.site.path).rebuilt_before(cell.id) > window
+    until(lambda: history(tier.client("n1"), sensor, window, window + 1))
+    after = history(tier.client("n1"), sensor, window, window + 1)[window]
+    assert after["status"] != "exact" and after["version"] > SERIAL_GAP > before["version"]
+
+
+def test_a_restored_cell_gets_its_floor_though_a_spare_takes_a_seat(make_tier, tmp_path):
+    tier = make_tier(nodes=4, gateways=4, spares=1, replace_after_s=15)
+    restore_all_but(tier, "n3", tmp_path / "backups")
+
+    def has_floor():
+        vicinal("apply", tier.site.path, code=None)
+        site = Site.open(tier.site.path)
+        return all("n4" in cell.replicas and site.rebuilt_before(cell.id) for cell in site.newest.cells)
+
+    until(has_floor, 120)

@@ -28,6 +28,7 @@ from tests.opendata.sites import (
     take_back,
 )
 from tests.quality.town import REFERENCES, Town
+from vicinal.api.routes import hours as hour_routes
 from vicinal.core.errors import VicinalError
 from vicinal.core.sensors.labels import Labels
 from vicinal.core.timing import DAY_S, HOUR_S, Timing
@@ -122,6 +123,14 @@ def test_a_file_that_was_lost_or_cut_short_is_written_again(rig, out):
         (out / name).unlink()
     (out / "days" / f".{FILES[2]}.0123abcd.draft").touch()
     assert publish(rig, out).written == 2 and contents(out) == whole
+
+
+def test_a_node_of_the_last_release_is_named_as_the_cause_and_nothing_is_written(tmp_path, out, monkeypatch):
+    earlier = [each for each in hour_routes.ROUTES if not each.path.endswith("/days")]
+    monkeypatch.setattr(hour_routes, "ROUTES", earlier)
+    with sites.changing(tmp_path / "site") as rig:
+        assert "vicinal upgrade" in run(rig.site.path, out, code=2)
+    assert not out.exists() or not contents(out)
 
 
 def test_only_listed_labels_are_public(rig, out):

@@ -5,8 +5,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from tests.api.rig import START_S, Rig
 from tests.archive.past import vicinal
 from tests.quality.town import CHEAP, REFERENCES, SENSORS, STATIONS, Town
+from vicinal.core.timing import HOUR_S, Timing
 from vicinal.quality.air import AirTable, Correction
 from vicinal.quality.calibration import LEVEL_DAYS
 
@@ -122,6 +124,17 @@ def test_the_command_writes_every_hour_and_counts_those_over_a_rule(recording, t
     options = "--references", folder / "stations.csv", "--model", "Device model"
     assert vicinal("air", folder, *options, "--out", tmp_path / "apart.parquet").returncode == 0
     assert not pq.read_table(tmp_path / "apart.parquet").equals(table)
+
+
+@pytest.mark.parametrize(("minutes", "hours"), [(50, 0), (70, 1), (110, 1), (120, 2)])
+def test_a_sites_unfinished_hour_has_no_rows_and_is_not_counted(tmp_path, minutes, hours):
+    (stations := tmp_path / "stations.csv").write_text("sensor_id\ns10\n")
+    with Rig(tmp_path / "site", timing=Timing(600, 60)) as rig:
+        rig.publish(range(START_S // 600, START_S // 600 + minutes // 10))
+        done = vicinal("air", rig.site.path, "--references", stations, "--out", tmp_path / "air.parquet")
+    starts = pq.read_table(tmp_path / "air.parquet")["time"].unique().to_pylist()
+    assert [each.timestamp() for each in starts] == [START_S + HOUR_S * at for at in range(hours)]
+    assert f"0 of {11 * hours} sensors' hours" in done.stdout and "no_reading" not in done.stdout
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """`vicinal devices`: drift in a seeded town, and silence on read services."""
 
 import csv
+from dataclasses import replace
 from datetime import datetime
 
 import numpy as np
@@ -10,11 +11,13 @@ from tests.admin.editing import decide
 from tests.api.rig import DARK, START_S, Rig
 from tests.api.samples import WITHOUT_S9
 from tests.archive.past import vicinal
+from tests.quality.dead import dead
 from tests.quality.town import CHEAP, HYGROMETERS, SENSORS, Town
 from vicinal.client.client import Client
 from vicinal.core.timing import Timing
-from vicinal.quality.devices import Devices
+from vicinal.quality.devices import Devices, summary
 from vicinal.quality.source import opened
+from vicinal.results import hour_table
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -78,6 +81,7 @@ def test_a_recording_gives_each_sensors_last_hour_and_capture(tmp_path):
     rows = listed(town.record(tmp_path / "town"), tmp_path / "devices.csv")
     found = [heard(rows[key]) for key in (("s3", "pm25"), ("s4", "pm25"), ("s4", "humidity"))]
     assert found == [(215 * 3600, 1), (173 * 3600, 0.75), ("", 0)]
+    assert {(row["gateway_id"], row["gateway_last_heard"]) for row in rows.values()} == {("", "")}
 
 
 @pytest.mark.parametrize(("dark_from", "end", "last_minute"), [(4, 10, 3), (95, 130, 94), (95, 250, 60)])
@@ -94,6 +98,32 @@ def test_a_site_gives_the_last_window_heard_across_an_edit_and_a_recut(tmp_path,
     assert heard(rows["s10", "pm25"]) == (60 * last_minute, pytest.approx(dark_from / end, abs=0.002))
     assert heard(rows["'=1+1", "noise"]) == (60 * (end - 1), 1)
     assert len(rows) == (35 if end > 80 else 36)
+
+
+def test_a_silent_gateway_is_told_from_a_dead_device(tmp_path):
+    with Rig(tmp_path / "site", timing=Timing(60, 6)) as rig:
+        rig.publish(range(first := START_S // 60, first + 4))
+        with dead(rig, "s13"):
+            rig.publish(range(first + 4, first + 10), silent=[DARK])
+        rows = listed(rig.site.path, tmp_path / "devices.csv")
+    cut_off, alone, alive = (rows[name, "pm25"] for name in ("s10", "s13", "s16"))
+    assert cut_off["last_heard"] == alone["last_heard"] != alive["last_heard"]
+    assert (cut_off["gateway_id"], cut_off["gateway_last_heard"]) == ("g1", cut_off["last_heard"])
+    assert (alone["gateway_id"], alone["gateway_last_heard"]) == ("g2", alive["last_heard"])
+
+
+def test_hours_from_a_node_that_sends_no_share_heard_leave_the_capture_unknown(tmp_path, monkeypatch):
+    """So nodes of 0.4.0.dev2 answer, and so do the days that they have compacted."""
+    decode = hour_table.decode
+    monkeypatch.setattr(hour_table, "decode", lambda data: [replace(t, heard=None) for t in decode(data)])
+    with Rig(tmp_path / "site", timing=Timing(600, 60)) as rig:
+        rig.publish(range(first := START_S // 600, first + 6))
+        rig.publish(range(first + 6, first + 30), silent=[DARK])
+        with opened(rig.site.path, 60) as source:
+            table = source.devices().table()
+    assert table["capture"].null_count == len(table)
+    assert {each.timestamp() - START_S for each in table["last_heard"].to_pylist()} == {0, 29 * 600}
+    assert "Of 36 the capture is not known" in " ".join(summary(table))
 
 
 def test_a_sensor_that_was_heard_lately_is_found_without_reading_its_whole_hour(tmp_path, monkeypatch):

@@ -46,9 +46,8 @@ class Town:
         ids = [f"s{at}" for at in range(SENSORS)] * 2 + [f"R{at}" for at in range(STATIONS)]
         kind = np.repeat([Kind.PM25, HUMIDITY, Kind.PM25], [SENSORS, SENSORS, STATIONS])
         is_station = np.arange(len(ids)) >= 2 * SENSORS
-        network = Network(
-            DEFAULT_KINDS, pa.array(ids), kind, pa.array(["town"] * len(ids)), is_station, lat, lon
-        )
+        districts, gateways = pa.array(["town"] * len(ids)), pa.nulls(len(ids), pa.string())
+        network = Network(DEFAULT_KINDS, pa.array(ids), kind, districts, is_station, lat, lon, gateways)
         return cls(network, air, np.hstack([cheap, humidity, air[:, :STATIONS]]))
 
     def days(self):

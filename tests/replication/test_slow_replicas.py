@@ -10,6 +10,7 @@ from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.interfaces import Intake
 from vicinal.replication.peers import Peers
+from vicinal.replication.scheduling import gathering
 from vicinal.replication.store import Claim, StoredReport, digest_of
 
 GATEWAYS = [f"g{number}" for number in range(12)]
@@ -139,6 +140,20 @@ def test_in_a_large_site_the_last_gateway_of_a_paused_replica_is_waited_for(seed
         city.own_hedges_s, hosts[seed].frozen_until_s = {GATEWAYS[seed]: 2.9}, monotonic_s() + 60
         assert (await city.watch(2))[1] == len(GATEWAYS)
 
+    monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_paused_replica_s_last_gateway_is_waited_for_among_thousands(seed, monkeypatch):
+    """The share that may be given up is scaled, so that one gateway counts for as little as among those."""
+
+    async def story(city, *hosts):
+        city.own_hedges_s, hosts[seed].frozen_until_s = {GATEWAYS[seed]: 2.9}, monotonic_s() + 60
+        wait_s, fewest = await city.watch(2)
+        assert wait_s < 3.6 and fewest == len(GATEWAYS)
+
+    monkeypatch.setattr(gathering, "BLOCKED_SHARE", gathering.BLOCKED_SHARE * 5000 / len(GATEWAYS))
     monkeypatch.setattr(Intake, "patience_s", lambda _: 5.0)
     after_a_calm_start(story, seed)
 

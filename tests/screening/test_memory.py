@@ -81,12 +81,7 @@ def test_a_suspect_that_falls_silent_stays_one_and_its_district_allows_for_the_f
         assert screened.likely_hi[0] - screened.likely_lo[0] < 0.1
 
 
-KEEPS_ROOM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a revision keeps the outage's room"
-)
-
-
-@pytest.mark.parametrize("is_revised", [False, pytest.param(True, marks=KEEPS_ROOM)])
+@pytest.mark.parametrize("is_revised", [False, True])
 def test_one_silent_suspect_widens_its_district_by_no_more_than_a_source_on_it(is_revised):
     town, _, _, block, revised = silent_suspect()
     screened = district_values(

@@ -29,9 +29,10 @@ def test_a_mixed_fleet_keeps_every_promise_through_an_edit_a_blackout_and_wrong_
     assert passed(Schedule(2, Shape(windows=18, mixed=True), faults)).evidence["exact hours from means"]
 
 
+@pytest.mark.longest
 def test_every_due_alert_is_told_on_time_and_corrected_while_the_majority_comes_and_goes():
-    evidence = passed(Schedule(2, Shape(), ("long-outage", "second-restarts"))).evidence
-    assert evidence["alerts due at the webhook"] > 3 and evidence["corrections"] > 3
+    evidence = passed(Schedule(3, Shape(windows=88), ("long-outage", "second-restarts") * 4)).evidence
+    assert evidence["alerts due at the webhook"] > 20 and evidence["corrections"] > 10
 
 
 def test_nodes_that_are_back_just_before_a_close_keep_every_promise():

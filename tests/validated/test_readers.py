@@ -2,8 +2,14 @@
 
 import csv
 import io
+import json
+import math
+import os
+import subprocess
+import sys
 from contextlib import closing
-from datetime import datetime
+from datetime import UTC, datetime
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import urlencode
 
@@ -15,7 +21,7 @@ from tests.archive.past import vicinal
 from tests.desk.office import Provider, call, killed_at, new_bundle, open_desk, serving, write_desk_settings
 from tests.opendata import sites
 from tests.opendata.sites import DAY, END, FIRST, HOUR, SILENT, contents, key_of, take_back
-from tests.validated import by_hand
+from tests.quality.dead import dead
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.desk import jobs, reads
@@ -26,6 +32,10 @@ from vicinal.validated.files import ValidatedFiles
 CITY = small_city()
 DISTRICT_OF = {name: CITY.district_ids[at] for name, at in zip(CITY.sensor_ids, CITY.district, strict=True)}
 END_S = START_S + 51 * HOUR_S
+RETRACTED = FIRST + 46 * HOUR
+UTC_DAYS, TOKYO_DAY = (START_S, START_S + DAY_S), START_S + 15 * HOUR_S
+FIGURES = "mean", "lo", "hi"
+PANDAS = Path(sys.prefix) / "pandas"
 
 
 def during(first, end):
@@ -36,7 +46,8 @@ def values(*hours):
     return {"values": [{"time": START_S + hour * HOUR_S, "value": 50.5 + hour} for hour in hours]}
 
 
-# The outage is in hours 10 to 12, and the recut in hour 31. s9 retires in hour 5. s8 and s11 are microphones.
+# The outage is in hours 10 to 12, the recut in hour 31, and the retraction from hour 46.
+# s9 retires in hour 5. s8 and s11 are microphones.
 AMENDMENTS = [
     {"action": "void", "sensor_id": "s10", **during(9, 33)},
     {"action": "replace", "sensor_id": "s10", "kind": "pm25", **values(8, 9)},
@@ -45,6 +56,7 @@ AMENDMENTS = [
     {"action": "replace", "sensor_id": "s13", "kind": "pm25", **values(10, 31)},
     {"action": "rescale", "sensor_id": "s11", "kind": "noise", "offset": 6, **during(2, 14)},
     {"action": "void", "sensor_id": "s9", **during(0, 3)},
+    {"action": "void", "sensor_id": "s22", "kind": "pm25", **during(10, 49)},
     *({"action": "void", "sensor_id": f"s{at}", **during(20, 21)} for at in (24, 27, 30, 33)),
 ]
 
@@ -76,9 +88,7 @@ def agree(rows, expected):
     for row in rows:
         start = row["window_start"]
         row = row | {"window_start": datetime.fromisoformat(start) if isinstance(start, str) else start}
-        found[key_of(row)] = (
-            None if row["mean"] in (None, "") else [float(row[each]) for each in by_hand.FIGURES]
-        )
+        found[key_of(row)] = None if row["mean"] in (None, "") else [float(row[each]) for each in FIGURES]
     assert len(found) == len(rows) and found.keys() == expected.keys()
     for key, value in expected.items():
         assert (found[key] is None) == (value is None), key
@@ -93,70 +103,118 @@ def run(*arguments):
     return done.stdout
 
 
-def test_all_readers_agree_with_the_raw_hours_amended_by_hand(office, tmp_path):
+def by_pandas(served):
+    """The hours, and the days of UTC and of Tokyo, by (start, scope, id, kind): mean and bound, or None."""
+    assert PANDAS.is_dir(), "`make install` puts pandas there"
+    hours = [
+        dict(zip(("start_s", "scope", "id", "kind"), key, strict=True))
+        | {name: row[name] for name in FIGURES}
+        | {"district": DISTRICT_OF.get(key[2])}
+        for key, row in served.items()
+    ]
+    given = json.dumps({"hours": hours, "amendments": AMENDMENTS, "days": [*UTC_DAYS, TOKYO_DAY]})
+    program, paths = Path(__file__).with_name("by_pandas.py"), os.environ | {"PYTHONPATH": str(PANDAS)}
+    found = json.loads(subprocess.check_output([sys.executable, program], input=given, env=paths, text=True))
+    return [
+        {tuple(row[:4]): None if math.isnan(row[4]) else row[4:] for row in found[name]}
+        for name in ("hours", "days")
+    ]
+
+
+def starting(found, *starts_s):
+    return {key: value for key, value in found.items() if key[0] in starts_s}
+
+
+def from_csv(text):
+    """Without the quote that keeps a spreadsheet from taking an id for a formula."""
+    return [
+        row | {"id": row["id"].removeprefix("'")} for row in csv.DictReader(io.StringIO(text, newline=""))
+    ]
+
+
+def check_open_data(out, hours):
+    agree(list(sites.rows_in(out).values()), hours)
+    files = sorted(out.glob("days/*.csv"))
+    agree([row for file in files for row in from_csv(file.read_bytes().decode("utf-8-sig"))], hours)
+    features = json.loads((out / "latest.geojson").read_bytes())["features"]
+    last = {key: value for key, value in starting(hours, max(hours)[0]).items() if key[1] == "sensor"}
+    agree([{"scope": "sensor"} | each["properties"] for each in features], last)
+
+
+def check_desk(office, hours, days):
+    for step, expected in ("hour", hours), ("day", starting(days, *UTC_DAYS)):
+        answers = (
+            office.get("/v1/validated", id=ids, step=step, **during(0, 48 if step == "day" else 51))[1]
+            for ids in (CITY.sensor_ids, [])
+        )
+        agree([row for each in answers for row in each["results"]], expected)
+
+
+def check_exports(site, out, hours, days):
+    run("export", site, "--validated", "--out", out)
+    agree(pq.read_table(out).to_pylist(), hours)
+    by_day = "--step", "day", "--tz", "Asia/Tokyo", "--from", "2023-11-16", "--to", "2023-11-17"
+    run("export", site, "--validated", "--out", out, *by_day)
+    agree(pq.read_table(out).to_pylist(), starting(days, TOKYO_DAY))
+
+
+def check_sql(site, hours):
+    agree(from_csv(run("sql", site, "FROM validated")), hours)
+    later = {key: value for key, value in hours.items() if key[0] >= START_S + DAY_S}
+    agree(from_csv(run("sql", site, "FROM validated WHERE window_start >= '2023-11-16'")), later)
+
+
+def check_reports(site, folder, days):
+    for start_s in UTC_DAYS:
+        first, end = (datetime.fromtimestamp(each, UTC).date() for each in (start_s, start_s + DAY_S))
+        run("report", site, "--validated", "--from", first, "--to", end, "--out", out := folder / str(first))
+        means = {
+            (start_s, scope, row["id"], row["kind"]): row["mean_estimated"]
+            for scope in ("sensor", "district")
+            for row in from_csv((out / f"{scope}s.csv").read_bytes().decode("utf-8-sig"))
+        }
+        assert {key: float(mean) if mean else None for key, mean in means.items()} == {
+            key: value and pytest.approx(value[0], abs=0.01) for key, value in starting(days, start_s).items()
+        }
+
+
+def test_all_readers_agree_with_pandas_on_the_raw_hours(office, tmp_path):
     rig, site, as_read = office.rig, office.rig.site.path, sites.served(office.rig, END_S)
+
+    def followed(end_s):
+        office.jobs.validate()
+        office.jobs.publish()
+        hours, days = by_pandas(sites.served(rig, end_s))
+        check_open_data(office.out, hours)
+        check_desk(office, hours, days)
+        return hours, days
+
     for each in AMENDMENTS:
         office.amend(each)
     office.amend({"action": "void", "sensor_id": "s16", **during(0, 51)}, "mistake")
     office.jobs.validate()
     office.amend({"action": "undo", "key": "mistake"})
-    office.jobs.validate()
-    office.jobs.publish()
-    agree(list(sites.rows_in(office.out).values()), by_hand.hours(as_read, AMENDMENTS, DISTRICT_OF))
+    first, _ = followed(END_S)
     assert sites.served(rig, END_S) == as_read
 
     rig.publish(SILENT[:HOUR], seed=3)
-    take_back(rig, FIRST + 2 * DAY - 2 * HOUR, END + DAY)
-    office.jobs.validate()
-    office.jobs.publish()
-    expected = by_hand.hours(sites.served(rig, START_S + 46 * HOUR_S), AMENDMENTS, DISTRICT_OF)
-    agree(list(sites.rows_in(office.out).values()), expected)
+    take_back(rig, RETRACTED, END + DAY)
+    hours, days = followed(START_S + 46 * HOUR_S)
     stored = contents(tmp_path / "store" / "validated") | contents(office.out)
     assert b"CC0-1.0" in stored["LICENCE.txt"] and not any(b"ana@" in each for each in stored.values())
     assert len(list((tmp_path / "store" / "validated").iterdir())) == 3
-
     run("publish", site, "--out", tmp_path / "by command")
     assert sites.rows_in(tmp_path / "by command") == sites.rows_in(office.out)
-    run("export", site, "--validated", "--out", out := tmp_path / "hours.parquet")
-    agree(pq.read_table(out).to_pylist(), expected)
-    by_day = "--step", "day", "--tz", "Asia/Tokyo", "--from", "2023-11-16", "--to", "2023-11-17"
-    run("export", site, "--validated", "--out", out, *by_day)
-    agree(pq.read_table(out).to_pylist(), by_hand.day(expected, START_S + 15 * HOUR_S))
+    check_exports(site, tmp_path / "hours.parquet", hours, days)
+    check_sql(site, hours)
+    check_reports(site, tmp_path, days)
 
-    query = "FROM validated WHERE window_start >= '2023-11-16' AND (id LIKE 's__' OR scope = 'district')"
-    rows = list(csv.DictReader(io.StringIO(run("sql", site, query))))
-    later = {key: value for key, value in expected.items() if key[0] >= START_S + DAY_S}
-    agree(rows, {key: later[key] for key in later if key[1] == "district" or key[2] in CITY.sensor_ids[10:]})
-
-    for ids, scope in (["s10", "s13"], "sensor"), ([], "district"):
-        answer = office.get("/v1/validated", id=ids, **during(0, 51))[1]
-        wanted = {key: value for key, value in expected.items() if key[1] == scope and key[2] in (ids or key)}
-        agree(answer["results"], wanted)
-
-    run(
-        "report",
-        site,
-        "--validated",
-        "--from",
-        "2023-11-15",
-        "--to",
-        "2023-11-16",
-        "--out",
-        tmp_path / "report",
-    )
-    days = by_hand.day(expected, START_S)
-    for scope in "sensor", "district":
-        text = (tmp_path / "report" / f"{scope}s.csv").read_text(encoding="utf-8-sig")
-        means = {
-            (row["id"].removeprefix("'"), row["kind"]): row["mean_estimated"]
-            for row in csv.DictReader(io.StringIO(text))
-        }
-        theirs = {
-            key[2:]: value and pytest.approx(value[0], abs=0.01)
-            for key, value in days.items()
-            if key[1] == scope
-        }
-        assert {key: float(mean) if mean else None for key, mean in means.items()} == theirs
+    rig.serials.update({key: 1 << 30 for key in rig.serials if key[1] >= RETRACTED})
+    rig.publish(range(RETRACTED, END), seed=4)
+    again, _ = followed(END_S)
+    for hour in 10, 47:  # Late data has changed the one, and the other was retracted. The void outlasts both.
+        key = START_S + hour * HOUR_S, "sensor"
+        assert again[*key, "s22", "pm25"] is None and again[*key, "s19", "pm25"] != first[*key, "s19", "pm25"]
 
 
 def test_no_reader_gets_hours_that_lack_an_amendment_and_a_kill_leaves_whole_days(office, monkeypatch):
@@ -192,13 +250,17 @@ def test_no_reader_gets_hours_that_lack_an_amendment_and_a_kill_leaves_whole_day
     assert office.get("/v1/validated", step="day", tz="Asia/Kolkata", **during(0, 51))[0] == 400
 
 
-def test_the_desk_lists_silent_devices(office):
+def test_the_desk_lists_silent_devices_apart_from_silent_gateways(office):
     assert office.get("/v1/devices")[0] == 503
-    office.rig.publish(range(END, END + 3 * HOUR), silent=[1])
+    with dead(office.rig, "s19"), dead(office.rig, "s20"):
+        office.rig.publish(range(END, END + 3 * HOUR), silent=[1])
     office.jobs.check_devices()
-    silent = office.get("/v1/devices", silent_hours=2, kind="pm25")[1]["devices"]
-    assert [each["sensor_id"] for each in silent] == [" ", "s10"]
-    assert office.get("/v1/devices", silent_hours=24)[1]["devices"] == []
+    for hours, devices, gateways in (2, ["s19"], ["g1"]), (24, [], []), (1e300, [], []):
+        found = office.get("/v1/devices", silent_hours=hours, kind="pm25")[1]
+        assert ([each["sensor_id"] for each in found["devices"]], found["silent_gateways"]) == (
+            devices,
+            gateways,
+        )
     assert (
         len(office.get("/v1/devices")[1]["devices"]) == 35 and office.get("/v1/devices", silent=1)[0] == 400
     )

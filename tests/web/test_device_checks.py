@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.api.rig import DARK, START_S, Rig, until
+from tests.quality.dead import dead
 from tests.quality.town import Town
 from tests.site.cities import vicinal
 from tests.web.town import visit
@@ -18,10 +19,11 @@ FIRST = START_S // 600
 
 @pytest.fixture
 def rig(tmp_path, clock):
-    """One gateway has been silent for the last four hours of six, and another was for the first two."""
+    """A gateway and s13 have been silent for the last four hours of six, and a gateway for the first two."""
     with Rig(tmp_path / "site", timing=Timing(600, 60)) as started:
         started.publish(range(FIRST, FIRST + 12), silent=[3])
-        started.publish(range(FIRST + 12, FIRST + 36), silent=[DARK])
+        with dead(started, "s13"):
+            started.publish(range(FIRST + 12, FIRST + 36), silent=[DARK])
         clock.set(FIRST + 35, 600)
         yield started
 
@@ -32,8 +34,9 @@ def test_a_node_checks_only_when_asked_and_the_map_shows_what_the_command_does(p
     assert not any(node.site.path == rig.site.path for node in devices._checks)
     page.locator("#health button").click()
     for text in (
-        "2 silent for 3 hours",
-        "s10",
+        "1 silent for 3 hoursSensorLast hour heards13",
+        "2 more silent with their whole gateway",
+        "s10g1",
         "2 more sent under 75%",
         "s1967%",
         "Of 12, drift cannot be told",

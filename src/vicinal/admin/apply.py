@@ -22,7 +22,6 @@ from vicinal.admin.exchange import (
     check_one_chain,
     fetch,
     fetch_floors,
-    lacking_floor,
     refuse_archived_change,
     refuse_lost_change,
     title,
@@ -112,17 +111,20 @@ async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> Con
 
 async def _apply(client: AdminClient, request: Request, say: Say) -> Configuration | None:
     site = client.site
-    known, made = site.newest.number, None
+    known, made, lacking_floor = site.newest.number, None, ""
     acceptors = await catch_up(
         client, say, None, _accepting_loss(site, request), request.is_urgent(), request.unattended
     )
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
     if not request.is_urgent():
-        acceptors = await fetch_floors(client, await write_off(client, request, acceptors, say), say)
+        acceptors = await write_off(client, request, acceptors, say)
+        acceptors, lacking_floor = await fetch_floors(client, acceptors, say)
     news = await ask_news(client, list(acceptors))
     change = _describe(site, request, news, say)
     if change is not None:
+        if lacking_floor and not request.changes_nodes():
+            raise Unavailable(f"nothing is changed, since {lacking_floor}")
         if not request.accept_loss:
             await refuse_archived_change(client, news)
         made = await _make(client, request, change, acceptors, news, say)
@@ -133,10 +135,10 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> Configurati
         say(_start_of_edit(site, site.configurations[number - 1], await ask_news(client, list(acceptors))))
     if site.level >= 2 and (request.leaving() or request.add_nodes or request.zones):
         await moves.follow(client, request, say)
-    if not request.is_urgent() and (lack := await lacking_floor(client, news, say)):
-        if change is None:
-            raise Unavailable(lack)
-        say(f"Note that {lack}.")
+    if lacking_floor and made:  # Heirs may have claimed what the floor waited for.
+        _, lacking_floor = await fetch_floors(client, await client.call_all(AskAcceptor(False)), say)
+    if lacking_floor:
+        raise Unavailable(f"{'the change is made' if made else 'publishing goes on'}, but {lacking_floor}")
     return made
 
 

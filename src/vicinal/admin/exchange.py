@@ -94,10 +94,10 @@ async def catch_up(
 
 async def fetch_floors(
     client: AdminClient, acceptors: dict[str, AcceptorState], say: Say
-) -> dict[str, AcceptorState]:
+) -> tuple[dict[str, AcceptorState], str]:
     """Waits for any edit that restored nodes are to make, as this folder needs it if they are lost again.
 
-    Returns the nodes' states afterwards.
+    Returns the nodes' states afterwards, and what to do if that edit is still to come.
     """
     site, names, known = client.site, list(acceptors), len(client.site.newest.pool.rebuilds)
     for _ in range(round(FLOOR_S / LOOK_PAUSE_S)):
@@ -111,23 +111,14 @@ async def fetch_floors(
         await asyncio.sleep(LOOK_PAUSE_S)
     if raised := [each.serial for each in site.newest.pool.rebuilds[known:]]:
         say(f"So that no version is used twice, those of earlier results have risen by {min(raised):,}.")
-    return acceptors
-
-
-async def lacking_floor(client: AdminClient, news: dict[str, News], say: Say) -> str:
-    """What to do while restored nodes have yet to make that edit. It fetches one that they have just made."""
-    site = client.site
-    if any(each.configuration > site.newest.number for each in news.values()):
-        await catch_up(client, say, list(news))
-    if any(each.awaits_change or each.lacking for each in news.values()):
-        return ""  # `status` asks for another `apply`, which will fetch it.
-    if not (cells := floors.awaiting(site, {name: each.lost_before for name, each in news.items()})):
-        return ""
-    silent = sorted({name for cell in cells for name in site.cell(cell).replicas}.difference(news))
+    if is_held_up or not cells:  # Nodes that are held up have `status` ask for another `apply`.
+        return acceptors, ""
+    replicas = {name for cell in cells for name in site.cell(cell).replicas}
+    silent = sorted(replicas.difference(news, site.newest.pool.lost))
     until = f"{' and '.join(silent)} can answer" if silent else "they have caught up"
-    return (
-        "the nodes go on, but have yet to raise earlier results' versions in an edit that this folder "
-        f"needs; run this command again once {until}"
+    return acceptors, (
+        "nodes that started on empty or restored disks may have to raise earlier results' versions, in an "
+        f"edit that this folder needs; run this command again once {until}"
     )
 
 

@@ -190,7 +190,7 @@ def differences_of(old: Membership, pool: Pool) -> list[str]:
         },
     }
     delay = f"A spare replaces a node after {pool.replace_after_s:,} s of silence."
-    return differences.lines_of(found) + [delay] * (pool.replace_after_s != before.replace_after_s)
+    return differences.lines_of(found) + ([delay] if pool.replace_after_s != before.replace_after_s else [])
 
 
 def _deciders(membership: Membership) -> set[str]:

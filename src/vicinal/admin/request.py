@@ -63,6 +63,9 @@ class Request:
     def leaving(self) -> list[str]:
         return list(dict.fromkeys([*self.retire_nodes, *self.lost, *filter(None, [self.hand_over])]))
 
+    def changes_nodes(self) -> bool:
+        return bool(self.leaving() or self.add_nodes or self.add_spares)
+
     def is_bare(self) -> bool:
         """Whether it asks only for the settings in the site's files."""
         return self == Request(

@@ -41,7 +41,7 @@ def show(site: Site, say: Say) -> None:
     safe = [name for name, each in obstacles.items() if not each.reasons]
     for hub in (heard := hubs.statuses(site)):
         reasons = _obstacles_to_stopping(hub, heard)
-        releases[hub.hub], safe = hub.release, safe + [hub.hub] * (not reasons)
+        releases[hub.hub], safe = hub.release, safe + ([] if reasons else [hub.hub])
         say(f"{hub.hub}: {'no answer' if hub.is_silent() else _verdict(hub.release, hub.levels, reasons)}")
     absent = [name for name in _members(site, views) if name not in views]
     say(_next_step(site, absent + [hub.hub for hub in heard if hub.is_silent()], releases, safe))
@@ -109,7 +109,7 @@ def _verdict(release: str, spoken: Sequence[int], reasons: Sequence[str]) -> str
 def _obstacles_to_stopping(hub: HubStatus, heard: list[HubStatus]) -> list[str]:
     """A hub that lacks its twin's readings, or whose twin lacks its own, says so as a problem."""
     has_twin = any(each is not hub and not each.problems() for each in heard)
-    return hub.problems() + ["no other hub runs without a problem"] * (not has_twin)
+    return hub.problems() + ([] if has_twin else ["no other hub runs without a problem"])
 
 
 def _next_step(site: Site, absent: list[str], releases: dict[str, str], safe: list[str]) -> str:

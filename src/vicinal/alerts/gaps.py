@@ -7,12 +7,11 @@ third and a disk that has since been lost. So after one that could hide a whole 
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import cache, partial
 
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.history import History, linked, records_in
+from vicinal.alerts.history import History, StoredRecords, linked
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged, since_checkpoint
 from vicinal.alerts.state import Alert, Gap, Key, Link, State, Track, decode
 from vicinal.core.errors import Unavailable
@@ -85,7 +84,7 @@ class Gaps:
         if (search := self._searches.get(gap)) is None or search.end > gap[0]:
             return False
 
-        stored = cache(partial(records_in, self._history))
+        stored = StoredRecords(self._history)
 
         def records_at(district: str, at: int) -> list[Link]:
             return records if at == window else stored(district, at)

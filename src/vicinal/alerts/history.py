@@ -1,7 +1,7 @@
 """Where the evaluator finds a cell's stored results."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from vicinal.alerts.state import Alert, Correction, Key, Link, Part, Retracted, State, decode
 from vicinal.core.errors import Unavailable
@@ -10,7 +10,7 @@ from vicinal.results.block import Summary
 
 R = TypeVar("R", Alert, Correction)
 Records = Callable[[str, int], list[Link]]
-"""Gives the records in a district's block of a window."""
+"""Gives a district's records in its block of a window, and perhaps others'."""
 
 
 class History(Protocol):
@@ -71,24 +71,40 @@ class History(Protocol):
         """Keeps, through a restart, the editions that owe no correction."""
 
 
-def records_in(history: History, district: str, window: int, patient: bool = True) -> list[Link]:
-    """The records in a district's block. If it is `patient`, it refuses one that is missing.
+class StoredRecords:
+    """The `Records` on a disk, for one task. It reads each block once, however many districts ask."""
 
-    Before a recut, the disk may have a window of one cell and lack that of another.
-    """
-    for summary, _ in history.summaries(window, window + 1):
-        if (state := decode(summary.alerts)) and _speaks_for(state, district):
-            return list(state.records)
-    if patient:
-        raise Unavailable("a record has yet to reach this disk")
-    return []
+    def __init__(self, history: History, patient: bool = True) -> None:
+        """If it is `patient`, it refuses a block that is missing."""
+        self._history, self._patient = history, patient
+        self._blocks: dict[int, list[_BlockRecords]] = {}
+        """By window. Before a recut, the disk may have the block of one cell and lack that of another."""
+
+    def __call__(self, district: str, window: int) -> list[Link]:
+        if window not in self._blocks:
+            states = (decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1))
+            self._blocks[window] = [_BlockRecords.of(state) for state in states if state]
+        for block in self._blocks[window]:
+            if block.districts is None or district in block.districts:
+                return block.links.get(district, [])
+        if self._patient:
+            raise Unavailable("a record has yet to reach this disk")
+        return []
 
 
-def _speaks_for(state: State, district: str) -> bool:
-    """A district that an edit has removed keeps its tracks."""
-    if state.index is None or district in state.index.districts:
-        return True
-    return any(track.district == district for track in state.tracks)
+class _BlockRecords(NamedTuple):
+    districts: set[str] | None
+    """Those that it speaks for, or None for all. A district that an edit has removed keeps its tracks."""
+    links: dict[str, list[Link]]
+
+    @classmethod
+    def of(cls, state: State) -> "_BlockRecords":
+        links: dict[str, list[Link]] = {}
+        for link in state.records:
+            links.setdefault(link.record.district, []).append(link)
+        if state.index is None:
+            return cls(None, links)
+        return cls({*state.index.districts, *(track.district for track in state.tracks)}, links)
 
 
 def linked(key: Key, heads: Iterable[int], kind: type[R], first: int, records: Records) -> Iterator[R]:

@@ -234,7 +234,7 @@ class Merger:
     def _extended(self, chain: list[State], state: State) -> list[State]:
         for told in filter(is_lasting, state.tracks):
             key, ours, track = told.key, self._furthest.get(told.key), told
-            if track.alert and track.alert.raised_at >= state.window - state.missed * self._settle:
+            if track.alert and track.alert.raised_at >= state.window - (self._settle if state.missed else 0):
                 self._raised[key] = max(
                     self._raised.get(key, (-1, track)), (state.window, track), key=itemgetter(0)
                 )

@@ -10,7 +10,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.history import History, Records, linked, records_in
+from vicinal.alerts.history import History, Records, StoredRecords, linked
 from vicinal.alerts.state import Alert, Correction, Key, Link, Phase, Retracted, Step, Track
 from vicinal.core.errors import Unavailable
 
@@ -41,9 +41,10 @@ class Carrier:
     def _carried(
         self, retracted: Retracted, window: int, tracks: Mapping[Key, Track]
     ) -> tuple[dict[Key, Track], list[Link]]:
-        @cache
+        before, since = StoredRecords(self._history, patient=False), StoredRecords(self._history)
+
         def records(district: str, at: int) -> list[Link]:
-            return records_in(self._history, district, at, patient=at >= retracted.end)
+            return (since if at >= retracted.end else before)(district, at)
 
         @cache
         def listed(key: Key) -> set[str]:

@@ -144,7 +144,9 @@ class Detector:
         self.has_majority = self._is_majority({self._node, *peers})
         counts = self.has_majority and (plan.number > 1 or any(last >= 0 for last in known.values()))
         counts &= site.level >= 2  # Nodes of the release before publish, but answer no survey.
-        self._silent_s = {cell: self._silent_s.get(cell, 0.0) + elapsed_s * counts for cell in cells - alive}
+        self._silent_s = {
+            cell: self._silent_s.get(cell, 0.0) + (elapsed_s if counts else 0.0) for cell in cells - alive
+        }
         stopped = frozenset(cell for cell, silent_s in self._silent_s.items() if silent_s >= SILENCE_S)
         self.findings = Findings(known, publishing, stopped)
 

@@ -247,7 +247,7 @@ class Views:
         window = record.steps[0].known.window if isinstance(record, Alert) else record.first
         place = record.terms.place if record.terms else ""
         return wording.Place(
-            self.name(record.district, window) + f" at {place}" * bool(place), self.timing.window_s
+            self.name(record.district, window) + (f" at {place}" if place else ""), self.timing.window_s
         )
 
     def name(self, district: str, window: int) -> str:
@@ -275,7 +275,7 @@ class Views:
             version = version_at(max(last.window, alert.seen)) + bool(alert.replaced_by)
         return view(
             id=alert.id,
-            version=self.lift(alert) + version + ENDED * (not alert.is_open),
+            version=self.lift(alert) + version + (0 if alert.is_open else ENDED),
             rule=public_rule(alert.rule),
             district=alert.district,
             severity="minor" if alert.is_notice else alert.terms.severity if alert.terms else "moderate",

@@ -60,7 +60,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, plac
         return f"{what} is no longer {past} {threshold} by suspect sensors alone."
     if alert.is_notice:
         suspects = known.suspects or alert.steps[0].known.suspects
-        named = ", ".join(suspects) + " and any others on the map" * (len(suspects) == SUSPECTS_MAX)
+        named = ", ".join(suspects) + (" and any others on the map" if len(suspects) == SUSPECTS_MAX else "")
         named = named or "the sensors that were suspect in that time"
         return (
             f"{what} may be {past} {threshold}, by suspect sensors alone. "
@@ -167,7 +167,7 @@ def _threshold(terms: Terms, place: Place) -> str:
     limit, calendar = f"{terms.threshold:g} {terms.unit}", terms.calendar
     if calendar and calendar.daily:
         figure = "mean" if calendar.daily == "mean" else f"{calendar.daily} hour"
-        days = f", on the mildest of {calendar.days} days in a row" * (calendar.days > 1)
+        days = f", on the mildest of {calendar.days} days in a row" if calendar.days > 1 else ""
         return f"{limit} ({figure} {_hours(calendar) if calendar.hours else 'of the day'}{days})"
     span_s = max(1, math.ceil(terms.average_s / place.window_s)) * place.window_s
     size_s, unit = next(each for each in ((3600, "h"), (60, "min"), (1, "s")) if span_s % each[0] == 0)

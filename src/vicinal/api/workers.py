@@ -32,7 +32,7 @@ class Worker(JobProcess):
     def __init__(
         self, site_path: Path, data_dir: Path, niceness: int = 0, reads_archive: bool = False
     ) -> None:
-        arguments = [str(site_path), str(data_dir), *["archive"] * reads_archive]
+        arguments = [str(site_path), str(data_dir), *(["archive"] if reads_archive else [])]
         super().__init__(READ_WORKER, arguments, niceness)
 
     async def run(

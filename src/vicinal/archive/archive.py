@@ -127,7 +127,8 @@ class Archive:
         for found in self.in_any_store(cell, span) if own else ():
             with suppress(Damaged):
                 blocks = found.manifest.serials.items()
-                generations += [found] * any(each.voids(*block) for each in own for block in blocks)
+                if any(each.voids(*block) for each in own for block in blocks):
+                    generations.append(found)
         return generations
 
     def spans(self, cell: str) -> set[int]:

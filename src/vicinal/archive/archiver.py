@@ -21,7 +21,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from vicinal.aio import Signal, monotonic_s
+from vicinal.aio import Signal, monotonic_s, together
 from vicinal.archive.manifest import number_of
 from vicinal.archive.progress import Progress
 from vicinal.archive.take_up import Forked, TakeUp, TakeUpJobs
@@ -148,7 +148,11 @@ class Archiver:
         self._unexpirable: set[str] = set()
         """Generations that are due to expire, and may not."""
         self._suspects: set[int] = set()
-        self._asked = Signal()
+        self._asked, self._needed = Signal(), Signal()
+        self._late_failure = ""
+        """Why blocks could not be brought back. The next step reports it."""
+        self._is_unwatched = self._owes_sql = True
+        """Whether the disk has changed since the last step began, and whether SQL lacked anything in that."""
         self._scrubbed_s = self._retried_s = monotonic_s()
         self._failing: Sequence[bool] = (False,)
         self._unaudited: list[int] | None = None
@@ -178,6 +182,10 @@ class Archiver:
     def may_lag_former_store(self) -> bool:
         return self.is_auditing or self._uncopied != set()
 
+    def can_wait(self) -> bool:
+        """Whether neither late data nor SQL waits for its jobs, so that other cells' may go first."""
+        return not (self._is_unwatched or self._owes_sql or self.damaged or self._take_up.is_due)
+
     def start_over(self, quiet_s: float, failing: Sequence[bool]) -> None:
         """Forgets what it saw in the stores, which may be others now. It must not be running."""
         self._quiet_s, self._failing = quiet_s, failing
@@ -185,6 +193,7 @@ class Archiver:
         self._republish, self.unsafe, self.failure = True, False, ""
         self._suspects |= self.damaged.keys()
         self._unpassed, self._was_whole, self._uncopied = None, False, None
+        self._owes_sql = True
         self._take_up.look_again()
 
     def wake(self) -> None:
@@ -194,7 +203,7 @@ class Archiver:
         """Brings an evicted span's blocks back to the disk, since the protocol needs one."""
         if span not in self._wanted and span not in self.damaged:
             self._wanted[span] = None
-            self._asked.fire()
+            self._needed.fire()
 
     def suspect(self, span: int) -> None:
         """A read has met damage in the span's objects."""
@@ -206,41 +215,66 @@ class Archiver:
         """For the operator, while any span is `damaged`."""
         span, timing = min(self.damaged), self._config.timing
         start, end = (time_text(timing.start_s(each * SPAN)) for each in (span, span + 1))
-        more = f", nor of {len(self.damaged) - 1} later periods" * (len(self.damaged) > 1)
+        more = f", nor of {len(self.damaged) - 1} later periods" if len(self.damaged) > 1 else ""
         return (
             f"the archive has no sound copy of {start} to {end}{more}: {self.damaged[span]}; "
             "put the object back from the store's own versions or backups"
         )
 
     async def run(self) -> None:
-        tick_s = min(max(self._quiet_s / 4, TICK_S_MIN), TICK_S_MAX)
+        """Late data needs only one store that can be read, so it waits for none of the other work."""
+        await together(self._keep_bringing_back(), self._keep_stepping(), self._note_changes())
+
+    async def _note_changes(self) -> None:
+        while True:
+            await self._state.changed.wait(DAY_S)
+            self._is_unwatched = True
+
+    async def _until_ready(self) -> Horizons:
         while True:
             await asyncio.sleep(TICK_S_MIN / 4)
-            if not self._replica.voting.has_history or (horizons := self._find_horizons()) is None:
-                continue
+            if self._replica.voting.has_history and (horizons := self._find_horizons()) is not None:
+                return horizons
+
+    async def _keep_bringing_back(self) -> None:
+        while True:
+            while not self._wanted:
+                await self._needed.wait(DAY_S)
+            await self._until_ready()
+            try:
+                await self.bring_back()
+            except VicinalError as error:
+                self._late_failure = str(error)
+
+    @property
+    def _tick_s(self) -> float:
+        return min(max(self._quiet_s / 4, TICK_S_MIN), TICK_S_MAX)
+
+    async def _keep_stepping(self) -> None:
+        while True:
+            horizons = await self._until_ready()
             try:
                 busy = await self.step(horizons)
-                self.failure = ""
+                self.failure = self._late_failure
             except VicinalError as error:
                 busy, self.failure = False, str(error)
-            if not self._wanted and (self.failure or not busy):
-                await self._asked.wait(tick_s)
+            self._late_failure = ""
+            if self.failure or not busy:
+                await self._asked.wait(self._tick_s)
+
+    async def bring_back(self) -> None:
+        """Puts the blocks of the spans that are wanted on the disk."""
+        await self._each(self._bring_back, self._wanted)
 
     async def step(self, horizons: Horizons) -> bool:
-        """Does what is due. Returns whether it left some of that for the next step.
-
-        Late data needs only one store that can be read, so it waits for none of the other work.
-        """
-        self._horizons = horizons
-        return await _each_apart([partial(self._each, self._bring_back, self._wanted), self._round])
-
-    async def _round(self) -> bool:
-        store, horizons = self._state.store, self._horizons
+        """Does all else that is due. Returns whether it left some of that for the next step."""
+        store, self._horizons = self._state.store, horizons
         if self._take_up.is_due:
             with suppress(Unavailable) if any(self._failing) else nullcontext():  # It stays due.
                 await self._take_up.run(self._jobs, self._take)
         if not self._replica.voting.caught_up:
             return False
+        self._owes_sql, self._is_unwatched = self._owes_sql or self._is_unwatched, False
         held = await self._state.read(store.spans())
         spans = {span: digest for span, (_, digest) in held.items() if span >= horizons.hours // SPAN}
         self._watch(spans)
@@ -267,6 +301,7 @@ class Archiver:
         left = await self._each(self._upload, due)
         await self._survey()
         await self._publish()
+        self._owes_sql = bool(self._unuploaded() or self._just_uploaded)
         return left
 
     async def _free(self) -> bool:
@@ -302,7 +337,7 @@ class Archiver:
                 elif found.untidy and span not in self._untidy:
                     self._tidy_later(span)
             del self._unaudited[-AUDIT_SPANS:]
-            if self._wanted or monotonic_s() > until_s:
+            if monotonic_s() > until_s:
                 break
         return bool(self._unaudited)
 
@@ -314,11 +349,12 @@ class Archiver:
     async def _each(
         self, work: Callable[[int], Awaitable[object]], spans: Iterable[int], goes_on: bool = False
     ) -> bool:
-        """Returns whether time ran out. Late data that waits for its blocks cuts other work short.
+        """Returns whether time ran out.
 
         If it `goes_on`, a span that needs room in a full store is left until others have made some.
+        Such work holds up SQL for no longer than an idle archiver would.
         """
-        until_s, wanted = monotonic_s() + ROUND_S, bool(self._wanted)
+        began_s = monotonic_s()
         for span in list(spans):
             try:
                 await work(span)
@@ -329,7 +365,8 @@ class Archiver:
                 if not goes_on:
                     raise
                 self._republish = True  # That tells the operator.
-            if monotonic_s() > until_s or (self._wanted and not wanted):
+            gives_way = goes_on and not self.can_wait() and not self.failure
+            if monotonic_s() - began_s > (min(self._tick_s, ROUND_S) if gives_way else ROUND_S):
                 return True
         return False
 

@@ -115,7 +115,9 @@ class TakeUp:
         self._configurations = len(self._made_s())
         window_at, marks = self._timing.window_at, self._replica.services.marks
         end = min(window_at(now_s), self._replica.config.end_window)
-        doubtful = [(window_at(marks.backed_up_s), window_at(marks.restored_s))] * (marks.backed_up_s > 0)
+        doubtful = (
+            [(window_at(marks.backed_up_s), window_at(marks.restored_s))] if marks.backed_up_s > 0 else []
+        )
         if self._loaded_window >= 0:
             doubtful.append((self._loaded_window + 1, window_at(self._boot_time_s(now_s))))
         try:

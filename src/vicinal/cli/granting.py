@@ -33,7 +33,7 @@ def send(site: Path, holder: tuple[str, str] | None = None, must_reach_all: bool
     else:
         print(
             f"In force on {', '.join(told)}."
-            + f" It will reach {', '.join(absent)} from those." * bool(absent)
+            + (f" It will reach {', '.join(absent)} from those." if absent else "")
         )
     if absent and must_reach_all:
         print(

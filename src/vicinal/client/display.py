@@ -41,8 +41,8 @@ def display(survey: Survey) -> Iterator[RenderableType]:
         yield Text(f"Cells with a replica that is moving: {len(survey.moving):,}", "bold")
     silent = f"{len(survey.silent_gateways):,}"
     if cells := ", ".join(survey.silence_unknown):
-        silent = f"not known for {cells}, so ask again" + f"; {silent} elsewhere" * bool(
-            survey.silent_gateways
+        silent = f"not known for {cells}, so ask again" + (
+            f"; {silent} elsewhere" if survey.silent_gateways else ""
         )
     if survey.silent_gateways or not survey.hubs:
         yield from _section(f"Silent gateways: {silent}", _silent(survey))

@@ -43,4 +43,4 @@ def warnings(level: int) -> list[str]:
         f"the site is at level {level}, and so lacks what is new in Vicinal {__version__}; "
         "once every node has that release, run `vicinal upgrade SITE --finish`"
     )
-    return [unfinished] * (level < NEWEST)
+    return [unfinished] if level < NEWEST else []

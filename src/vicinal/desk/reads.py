@@ -12,6 +12,7 @@ from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.logbook.book import Logbook
 from vicinal.opendata.package import plain_rows
 from vicinal.recording.tables.times import format_time
+from vicinal.results.silence import has_silent_gateway, is_silent
 from vicinal.schema.limits import IDS_MAX
 from vicinal.schema.text import number, one_of, time_s
 from vicinal.validated.files import SCOPES, STEPS, Choice, ValidatedFiles
@@ -41,16 +42,20 @@ def devices(checked: tuple[float, pa.Table] | None, query: Mapping[str, str]) ->
     if checked is None:
         raise Unavailable("the desk has not checked the devices yet; try again in a minute")
     made_s, table = checked
-    if "silent_hours" in query:
-        since_s = made_s - HOUR_S * number("silent_hours", query["silent_hours"])
-        table = table.filter(~(table["last_heard"].cast(pa.int64()).to_numpy() >= since_s))
     if "drifting" in query:
         wanted = one_of("drifting", query["drifting"], ("true", "false")) == "true"
         table = table.filter(pc.field("drifting") == wanted)
     for name, column in ("district", "district_id"), ("kind", "kind"):
         if name in query:
             table = table.filter(pc.field(column) == query[name])
-    return {"as_of": format_time(made_s), "devices": plain_rows(table)}
+    answer: dict[str, Any] = {"as_of": format_time(made_s)}
+    if "silent_hours" in query:
+        hours = number("silent_hours", query["silent_hours"])
+        since_s = min(max(made_s - HOUR_S * hours, 0), made_s)
+        cut_off = has_silent_gateway(since_s)
+        answer["silent_gateways"] = table.filter(cut_off)["gateway_id"].unique().sort().to_pylist()
+        table = table.filter(is_silent(since_s) & ~cut_off)
+    return answer | {"devices": plain_rows(table)}
 
 
 def _check_names(query: Mapping[str, str], *known: str) -> None:

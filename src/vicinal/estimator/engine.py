@@ -1,7 +1,8 @@
 """The estimator of one cell: one model for each kind, behind one interface."""
 
 import time
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import cached_property
 
@@ -25,12 +26,19 @@ from vicinal.estimator.stepwise import Stepwise, finished
 STEP_S = 0.02
 
 
+class OutOfTime(Exception):
+    """The estimates would not be ready within `Estimator.time_limit`."""
+
+
 class Estimator:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
         self._job: Stepwise[None] | None = None
         """The learning that has been begun."""
         self._unheard_since = -np.inf
+        self._until_s = np.inf
+        self.gave_up = False
+        """Whether the last `time_limit` was too short."""
 
     @cached_property
     def _models(self) -> list[KindModel]:
@@ -45,11 +53,26 @@ class Estimator:
         self._unheard_since, self._job = LONG_AGO, None
         vars(self).pop("_models", None)
 
+    @contextmanager
+    def time_limit(self, limit_s: float) -> Iterator[None]:
+        """Has `estimate` raise `OutOfTime` if its next kind, as slow as any before, would end too late."""
+        self._until_s, self.gave_up = time.monotonic() + limit_s, False
+        try:
+            yield
+        finally:
+            self._until_s = np.inf
+
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
         wind_m_s = prevailing([drift for model in self._models for drift in model.drifts_m_s])
         smoke, models = Smoke(self._layout.city), sorted(self._models, key=lambda m: not is_smoke(m.members))
-        found = [model.estimate(window, seen, wind_m_s, smoke) for model in models]
+        found, slowest_s = [], 0.0
+        for model in models:
+            if (began_s := time.monotonic()) + slowest_s > self._until_s:
+                self.gave_up = True
+                raise OutOfTime
+            found.append(model.estimate(window, seen, wind_m_s, smoke))
+            slowest_s = max(slowest_s, time.monotonic() - began_s)
         answers = [answer for some in found for answer in some.answers]
         if not answers:
             none = np.zeros(0, np.int64)
@@ -181,4 +204,4 @@ class Estimator:
 
 def _label(members: Members) -> str:
     """The channel's name for readers. Noise's energy average keeps `leq`, as in earlier releases."""
-    return "leq" if members.channel == LEQ else members.spec.name + "_leq" * members.is_leq
+    return "leq" if members.channel == LEQ else members.spec.name + ("_leq" if members.is_leq else "")

@@ -173,7 +173,7 @@ class Filing:
         if sensor in self.dating.names:
             places, cause = self._places(f"{sensor}/{kind}", time_s, came_s)
             if len(places) != 1:
-                return cause * (not places)
+                return "" if places else cause
             time_s = places[0].filed_s
         window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
         if window not in allowed and not self._may_yet_be(time_s):
@@ -188,7 +188,8 @@ class Filing:
         possible = ended or [each for each in whole + cut if self._may_yet_be(each.filed_s)]
         if not possible:
             return [], "unfinished" if whole or cut else "across" if at_edge else "off_edge"
-        return [each for each in possible if each in whole], "across" * any(each in cut for each in possible)
+        cause = "across" if any(each in cut for each in possible) else ""
+        return [each for each in possible if each in whole], cause
 
     def _full_name(self, name: str, qualified: bool, time_s: float) -> str:
         """As `ID/KIND`, by the list of that time or else by the newest that has it. Empty if none has."""

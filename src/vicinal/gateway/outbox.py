@@ -79,7 +79,7 @@ class Outbox:
             return []
         if not (count := self._spool.backlog()):
             self._tries = {}
-        return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] * bool(count)
+        return [f"its backlog of {count:,} reports has not drained: {self.last_error}"] if count else []
 
     def proof_to_show(self, file: GatewayFile) -> ChainProof | None:
         """`Batch.proof`"""

@@ -30,9 +30,11 @@ def salvage(filing: Filing, now_s: Callable[[], float], added_window: int) -> It
     for number, (entry, record) in enumerate(filing.spool.records(refused=True), 1):
         report = decode_report(record.report)
         if entry.window < added_window and (term := known.get(report.roster)):
-            needless += [entry] * _keep_unlisted(filing, term, record, report, every=True)
+            if _keep_unlisted(filing, term, record, report, every=True):
+                needless.append(entry)
         elif term := former.get(report.roster):
-            needless += [entry] * _keep_unlisted(filing, term, record, report)
+            if _keep_unlisted(filing, term, record, report):
+                needless.append(entry)
             _spool_again(filing, term, entry, report, now_s())
         if number % REPORTS_AT_ONCE == 0:
             yield needless

@@ -78,6 +78,8 @@ class Agenda:
             return None
         self._rested_s = {window: at_s for window, at_s in self._rested_s.items() if at_s > now_s}
         closed, barred = self.closed, self._busy.keys() | self._rested_s.keys()
+        # Until a window is settled, nothing says whether it counted a copy of a reading of the one before.
+        barred |= {window - 1 for window in self._busy}
         ripe = (w for w, due_s in self._due_s.items() if due_s <= now_s and w <= closed and w not in barred)
         if (newest := max(ripe, default=None)) is not None:
             return Task(newest)

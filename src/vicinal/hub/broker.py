@@ -32,6 +32,10 @@ FIRST_WAIT_S = 30.0
 """A hub with no past and no session subscribes once it can date what comes, or else after this long."""
 SCOUT_S = 2.0
 FEW_IN_FLIGHT = 100
+FLOOD_PER_S = 100
+"""A hub that reads messages faster may have a long queue, in which ticks wait or are dropped."""
+NO_TICKS = "passes on no ticks, so none can be dated by them;"
+FLOOD = "has lately sent many messages and no tick: this hub may be behind it. If it keeps up,"
 HANGUPS_MAX = 2
 """Some brokers hang up on a client that uses a topic which it may not. Then it does without that."""
 _READINGS, _TICKS, _STATES = 1, 2, 3
@@ -286,7 +290,7 @@ class Session:
         has_room = self._unconfirmed < UNCONFIRMED_TICKS_MAX and _TICKS in self._asked
         if now.is_proved and has_room and number != last.number:
             self._tick, self._unconfirmed = (
-                Tick(last.publisher, last.serial + 1, number),
+                self._stream.agreement.next_tick(last, number),
                 self._unconfirmed + 1,
             )
             packet = _STATES + 1 + self._tick.serial % 60_000
@@ -298,11 +302,10 @@ class Session:
 
     def _tell_troubles(self, connection: _Connection, now: Now, opened_s: float) -> None:
         notices, stream, start = self._core.notices, self._stream, f"the MQTT broker at {self._address}"
-        if now.is_proved and now.awake_s > max(stream.ticked_s, opened_s) + TICKLESS_S:
+        if now.is_proved and (silent_s := now.awake_s - max(stream.ticked_s, opened_s)) > TICKLESS_S:
+            is_flooded = connection.has_backlog or stream.ticks.messages > FLOOD_PER_S * silent_s
             need = f"let hubs read and write {filter_for(self._broker.topic)}"
-            notices.tell(
-                f"{self.name} ticks", f"{start} passes on no ticks, so none can be dated by them; {need}"
-            )
+            notices.tell(f"{self.name} ticks", f"{start} {FLOOD if is_flooded else NO_TICKS} {need}")
         else:
             notices.withdraw(f"{self.name} ticks")
         is_behind = now.is_proved and stream.reached_s(now) < now.wall_s - BEHIND_S

@@ -16,14 +16,15 @@ from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, topic_of
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.agenda import Agenda
+from vicinal.hub.agreement import Agreement
 from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import all_held
+from vicinal.hub.held import LET_GO, LetGo, all_held
 from vicinal.hub.lists import Lists
-from vicinal.hub.log import CLAIMS, Cursor, Entry, Log
+from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Entry, Log
 from vicinal.hub.parsing import Input
 from vicinal.hub.posting import Posting
-from vicinal.hub.streams import Stream, Streams
+from vicinal.hub.streams import Stream, Streams, tick_at
 from vicinal.hub.ticks import Ticks
 from vicinal.hub.twins import FIRST_SILENCE_S, Frame, State, Twin
 from vicinal.site import paths
@@ -78,9 +79,10 @@ class HubCore:
         for source, post_settings in inputs.all_of(PostSettings).items():
             name = heading("http", source)
             self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
-        self.follow(lists)
-        self.streams = Streams(streams, self.filing, notices, [each for each in own.twins if each < own.name])
-        self.streams.resume(all_held(log), now)
+        self._read_by(lists)
+        self.streams = Streams(streams, self._inputs, self.filing, notices)
+        self.streams.resume(all_held(log), log.note(LET_GO, LetGo, LetGo()), now)
+        self.streams.adopt_dates(log.owed(DATES).values())
         self.posting = Posting(self._inputs, self.filing, self.claims, self.streams)
         self.agenda = Agenda(log.owed_windows())
         cursors = log.note("cursors", dict[str, Cursor], {})
@@ -106,6 +108,10 @@ class HubCore:
         """The entry that has been sealed, until it is committed."""
 
     def follow(self, lists: Lists) -> None:
+        self._read_by(lists)
+        self.streams.unread.outdate()
+
+    def _read_by(self, lists: Lists) -> None:
         for each in self._inputs.values():
             each.follow(lists)
         self.filing.lists = lists
@@ -114,6 +120,10 @@ class HubCore:
         for block in frame.blocks:
             if block.window == CLAIMS:
                 self.claims.adopt(block)
+            elif block.window == POSTS:
+                self.streams.adopt(block)
+            elif block.window == DATES:
+                self.streams.adopt_dates([block])
         self.streams.entry.copied += frame.blocks
         self._frames.append((name, msgspec.structs.replace(frame, blocks=[])))
         (twin := self.twins[name]).hear(frame, self.own.name, now.awake_s)
@@ -140,7 +150,7 @@ class HubCore:
         if self.is_ready(now):
             self.posting.take(now, POSTS_AT_ONCE)
         self.posting.seal()
-        self.streams.review(twins, now)
+        self.streams.review(twins, self.state.head.run, self.state.rounds + 1, now)
         entry, self.streams.entry = self.streams.entry, Entry()
         entry.own += self.claims.unsaved(now.wall_s)
         streams = self.streams.by_name
@@ -154,12 +164,13 @@ class HubCore:
             entry.notes["reached"] = {name: self.streams.settled_until(name) for name in streams}
         waiting_s = min((each.came_s for each in self.posting.waiting[:1]), default=now.wall_s)
         reached_s = min([waiting_s, *(each.reached_s(now) for each in streams.values())])
+        # A message that waits for a twin's answer needs no grace, since its tick is known.
+        reached_s = min([reached_s, *(each.proposed_s(now) + GRACE_S for each in streams.values())])
         state = State(
             self.state.head,
             self.state.rounds + 1,
             reached_s=reached_s if now.is_proved else 0.0,
-            spans={name: list(each.ticks.spans)[-8:] for name, each in streams.items()},
-            sums={name: each.order.latest() for name, each in streams.items()},
+            spans={name: each.dated_spans() for name, each in streams.items()},
             unfit=self._unfit(reached_s, now),
             floor=self.filing.floor,
             inputs={name: each.digest for name, each in self._inputs.items()},
@@ -186,7 +197,8 @@ class HubCore:
         self._marks.append(_Mark(now.awake_s, head, self._judged))
         while self._marks[1].at_s < now.awake_s - COVER_S:
             self._marks.popleft()
-        self.agenda.add((each.window for each in (*entry.own, *entry.copied)), now.awake_s)
+        blocks = *entry.own, *entry.copied
+        self.agenda.add((each.window for each in blocks if each.window not in (POSTS, DATES)), now.awake_s)
         self.posting.committed(head, now)
         self.posting.confirm(list(self.twins.values()), now)
         if now.is_proved and self.is_ready(now):
@@ -219,9 +231,19 @@ class HubCore:
                 reasons.append(f"{name} cannot take over, as {state.unfit}")
             elif not (only_copies or all(twin.has_dated_since(*e) for e in self._marks[0].judged.items())):
                 reasons.append(f"{name} has not heard all of the broker's latest messages")
+            elif not (only_copies or all(twin.has_dated_since(*e) for e in self._held_since().items())):
+                reasons.append(f"{name} may lack messages that wait here for a node to confirm the list")
             else:
                 return ""
         return "; ".join(reasons) or "the site has no other hub"
+
+    def _held_since(self) -> dict[str, int]:
+        """`_Mark.judged`, but no later than any message that an edit may need. Twins do not copy those."""
+        ticks = dict(self._marks[0].judged)
+        for each in self.streams.unread.strangers.values():
+            if each.source in ticks:
+                ticks[each.source] = min(ticks[each.source], tick_at(each.received_s))
+        return ticks
 
     def differing_inputs(self, now: Now) -> list[str]:
         """The twins that read their messages by other settings."""
@@ -234,6 +256,5 @@ class HubCore:
 def _stream_of(own: Identity, source: Input, settings: MqttSettings, timing: Timing, reached: int) -> Stream:
     digest = hashlib.blake2b(f"{own.site} {source.name}".encode(), digest_size=8).hexdigest()
     topic = marks.topic_of(f"ticks-{digest}", topic_of(settings, paths.HUBS))
-    return Stream(
-        source, Ticks(timing, 1 + len(own.twins), reached), topic, f"{own.secret} {digest}".encode()
-    )
+    secret, agreement = f"{own.secret} {digest}".encode(), Agreement(own.name, source.name)
+    return Stream(source, Ticks(timing, 1 + len(own.twins), reached), topic, secret, agreement)

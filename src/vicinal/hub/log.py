@@ -26,6 +26,10 @@ FORMAT = 1
 NAME = "log.sqlite"
 CLAIMS = -1
 """The window of the blocks that hold claims, and no readings."""
+POSTS = -2
+"""That of the blocks which take held posts to the twins. Their `stored_s` is when those came."""
+DATES = -3
+"""That of the blocks which hold the dates of MQTT messages. Their `stored_s` is when they were made."""
 PAGE_BYTES, PAGE_ROWS = 1 << 20, 512
 RUNS_KEPT = 256
 _SCHEMA = f"""
@@ -234,10 +238,10 @@ class Log:
     ) -> tuple[list[Block], tuple[int, int]]:
         """The next blocks after a serial and id that may have anything of the serials up to `until`.
 
-        Claims and the windows from `recent` on come apart from the rest. Also returns where to go on.
+        Negative windows, and those from `recent` on, come apart from the rest. Also returns where to go on.
         """
         where = (
-            "owed IN (0, 1) AND (window = -1 OR window >= ?)" if is_recent else "window >= 0 AND window < ?"
+            "owed IN (0, 1) AND (window < 0 OR window >= ?)" if is_recent else "window >= 0 AND window < ?"
         )
         index = "by_window" if is_recent else "by_serial"
         query = (
@@ -262,10 +266,11 @@ class Log:
             self._db.execute("DELETE FROM blocks WHERE owed = 0 AND window = ?", (window,))
             self._write_notes({"floor": max(window + 1, self.note("floor", int, 0))})
 
-    def forget_claims(self, before_s: float) -> None:
+    def forget_older(self, window: int, before_s: float) -> None:
+        """For `CLAIMS`, `POSTS` or `DATES`."""
         with self._writing():
             self._db.execute(
-                "DELETE FROM blocks WHERE owed = 1 AND window = -1 AND stored_s < ?", (before_s,)
+                "DELETE FROM blocks WHERE owed = 1 AND window = ? AND stored_s < ?", (window, before_s)
             )
 
     def space(self) -> tuple[int, int]:

@@ -69,7 +69,7 @@ class Version3(Version5):
     name = "3.1.1"
 
     def connect(self, client: str, username: str | None, password: str | None, will: Will = None) -> bytes:
-        flags = (0x80 | 0x40 * bool(password)) if username else 0
+        flags = (0x80 | (0x40 if password else 0)) if username else 0
         login = b"".join(map(_text, filter(None, (username, username and password))))
         if will:
             flags, login = flags | _WILL_AT_QOS_1, _text(will[0]) + len(will[1]).to_bytes(2) + will[1] + login

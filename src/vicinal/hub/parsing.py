@@ -18,9 +18,9 @@ from vicinal.gateway.inputs.receiver import MISSING_KIND, REFUSED, UNREADABLE
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings
 from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.notices import Notices, Tally
-from vicinal.hub.lists import Lists
+from vicinal.hub.lists import KIND_MASK, Lists
 from vicinal.hub.readings import Heard
-from vicinal.hub.templates import Templates, subject_of
+from vicinal.hub.templates import Templates, has_surplus, subject_of
 
 UNLISTED = "times a message named a device that is not on the hubs' list"
 _WITH_FRAMES = "chirpstack", "tts"
@@ -40,8 +40,17 @@ class Outcome:
     """Those with a value that needs a setting, and the first such need."""
     strangers: set[int] = field(default_factory=set)
     """Those that a newer list may make more of."""
+    surplus: set[int] = field(default_factory=set)
+    """Those in which a listed device has a number that an edit may make a reading."""
+    named: dict[int, list[int]] = field(default_factory=dict)
+    """If the parser read one: a key of no kind for each listed device, and those of doubtful values."""
     ambiguous: list[Row] = field(default_factory=list)
     """Readings whose local time is skipped or comes twice."""
+
+    @property
+    def given(self) -> Heard:
+        """With the `ambiguous` ones."""
+        return Heard.joined([self.heard, Heard.of(self.ambiguous)]) if self.ambiguous else self.heard
 
 
 class Input:
@@ -70,8 +79,8 @@ class Input:
     ) -> Outcome:
         """A `retained` message with no time was counted when it was new."""
         subjects, counts = list(map(subject_of, topics, payloads)), self._tally.counts
-        parts, left = self._templates.read(subjects, now_s)
-        outcome, rows = Outcome(Heard.of([])), list[Row]()
+        parts, surplus, left = self._templates.read(subjects, now_s)
+        outcome, rows = Outcome(Heard.of([]), surplus=set(surplus)), list[Row]()
         counts["messages"] += len(subjects)
         left.reverse()
         while left:
@@ -81,7 +90,8 @@ class Input:
             self._account(place, message, parsed, outcome)
             rows += self._rows(place, parsed, now_s, outcome)
             if self._learn(message, parsed) and left:
-                more, rest = self._templates.read([subjects[at] for at in left], now_s)
+                more, surplus, rest = self._templates.read([subjects[at] for at in left], now_s)
+                outcome.surplus.update(left[at] for at in surplus)
                 parts += [each._replace(message=np.array(left)[each.message]) for each in more]
                 left = [left[at] for at in rest]
         heard = parts[0] if len(parts) == 1 and not rows else Heard.joined([*parts, Heard.of(rows)])
@@ -125,12 +135,24 @@ class Input:
             self._notices.guess(f"{self.name} {text}")
         for name in () if parsed.unknown else parsed.unlisted_kinds:
             self._tally.add("unlisted_kind", name)
+        if has_surplus(parsed):
+            self._note_surplus(place, parsed, outcome)
         if parsed.unsettled:
             outcome.unsettled[place] = f"{self.name} {next(iter(parsed.unsettled.values()))}"
         if parsed.problems:
             self._count_problems(message, parsed)
         if problems := parsed.problems + [self._unlisted(place, name, outcome) for name in parsed.unknown]:
             outcome.problems[place] = problems
+
+    def _note_surplus(self, place: int, parsed: Parsed, outcome: Outcome) -> None:
+        keys, kinds = self._lists.keys, self._lists.kinds.by_name
+        if devices := {keys[each.device] | KIND_MASK for each in parsed.contents if each.listed}:
+            values = (name.rpartition("/") for name in parsed.unsettled)
+            outcome.named[place] = [
+                *devices,
+                *(keys[device] | kinds[kind].code for device, _, kind in values),
+            ]
+            outcome.surplus.add(place)
 
     def _check_kinds(self, parsed: Parsed) -> None:
         """Devices of the same kinds are judged together, since templates keep most messages from here."""
@@ -144,7 +166,7 @@ class Input:
 
     def _count_problems(self, message: Message, parsed: Parsed) -> None:
         where, worst = (
-            f" on {message.topic[:80]!r}" * bool(message.topic),
+            f" on {message.topic[:80]!r}" if message.topic else "",
             (parsed.lost or parsed.problems)[0],
         )
         self._bad += 1

@@ -9,16 +9,17 @@ import numpy as np
 
 from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
+from vicinal.hub.held import Unread
 from vicinal.hub.log import Cursor
-from vicinal.hub.parsing import Input
+from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
-from vicinal.hub.streams import Streams
+from vicinal.hub.streams import Streams, undated_among
 from vicinal.hub.twins import SILENCE_S, Twin
 
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
 UNWITNESSED = "it has no time, and neither the other hubs nor the nodes confirm its key; send it again"
-OLD_LIST = "it names a device that the hub does not know, and no node confirms the hub's list; send it again"
+OLD_LIST = "it names a device or kind that the hub's list lacks, and no node confirms that; send it again"
 SHUT_OUT = "the nodes refuse this hub, and no other hub answers it; post to another, and renew its bundle"
 
 Reply = Callable[[int, int, Sequence[str]], None]
@@ -74,7 +75,10 @@ class Posting:
     def _take(self, source: Input, posts: list[Post], now: Now) -> None:
         outcome = source.read([""] * len(posts), [post.payload for post in posts], now.wall_s)
         heard, problems = outcome.heard, outcome.problems
-        if others := set() if self.is_list_confirmed else outcome.strangers:
+        # One that is refused whole may be sent again, so its surplus must not count as well.
+        barren = (outcome.surplus & problems.keys()).difference(heard.message.tolist() if problems else ())
+        outcome.surplus -= barren
+        if others := set() if self.is_list_confirmed else outcome.strangers | barren:
             _refuse([posts[at].reply for at in sorted(others)], OLD_LIST)
             heard = heard.at(~np.isin(heard.message, list(others)))
         times_ms = np.zeros(len(posts), np.int64)
@@ -84,18 +88,31 @@ class Posting:
             for at in timeless:
                 problems.setdefault(at, []).append("readings have no time, and inputs.toml asks for one")
         else:
+            timeless = sorted(undated_among(outcome.surplus - others, heard).union(timeless))
             times_ms[timeless] = [self._time_ms(posts[at], now) for at in timeless]
             if undated := {at for at in timeless if not times_ms[at]}:
                 heard, others = heard.at(~np.isin(heard.message, list(undated))), others | undated
         heard = heard.timed(times_ms)
         counts = self._file(heard, problems, len(posts), now)
+        if surplus := outcome.surplus - others:
+            self._hold(source, posts, sorted(surplus), outcome, times_ms.tolist(), now)
         for at, post in enumerate(posts):
             if at in others:
                 continue
-            if counts[at]:
+            if counts[at] or at in surplus:
                 self._open.answers.append((post.reply, counts[at], problems.get(at, ())))
             else:
                 _answer(post.reply, 0, problems.get(at, ()))
+
+    def _hold(
+        self, source: Input, posts: list[Post], places: list[int], outcome: Outcome, ms: list[int], now: Now
+    ) -> None:
+        """An edit that the hub has yet to hear of may have listed the kinds of their surplus."""
+        payloads, named = [each.payload for each in posts], outcome.named
+        taken = [named.get(at, []) for at in range(len(posts))]
+        item = Unread(source.name, "", 0, now.wall_s, None, False, [""] * len(posts), payloads, taken)
+        item.is_surplus, item.posted_ms = True, ms
+        self._streams.hold_posts(source, item.at(places, outcome.given))
 
     def _file(self, heard: Heard, problems: dict[int, list[str]], posts: int, now: Now) -> list[int]:
         """Adds to the posts' `problems`, and returns how many readings each has."""

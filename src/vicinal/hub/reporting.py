@@ -1,10 +1,15 @@
 """Turns a window's owed readings into reports, and settles them once the nodes have answered.
 
 Live windows, late readings and a twin's copies all go this one way. These functions block.
+
+The nodes cannot take a reading back. So of a reading and its copy in the next window, the one counts that
+they get first. A copy is settled only if it has counted, or once its original is settled. A hub tells
+its twins which of such a pair it has had stored, and reports a late original only once they could have too.
 """
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,12 +19,23 @@ from vicinal.core.timing import Timing
 from vicinal.hub.lists import Index, Lists, places_in
 from vicinal.hub.log import Log
 from vicinal.hub.readings import Block, Heard, Readings, packed, runs_of
-from vicinal.hub.summary import REACH_MS, reports_of
+from vicinal.hub.summary import REACH_MS, are_fast, copies_across, reports_of
 from vicinal.hub.touch import Touch
 
 _OWN, _SETTLED, _STORED = 1, 2, 4
 """A reading's marks. The last says that a twin has had it acknowledged."""
 NO_GROUP, NO_NEED = -1, -2
+VERDICT_S = 3.0
+"""A twin has this long to say that a late reading's copy has counted."""
+
+
+class _Originals(NamedTuple):
+    passed: Ints
+    """The places of those whose copies have counted."""
+    counted: Readings
+    """Those copies."""
+    unsure: Ints
+    """The places of those whose copies this hub still owes. A twin may have reported these."""
 
 
 @dataclass
@@ -39,6 +55,19 @@ class Job:
     """By the group's place in the index."""
     conflicts: list[int] = field(default_factory=list)
     """The keys that have two values under one stamp, one of them fresh."""
+    deferred: Readings = field(default_factory=lambda: Readings.joined([]))
+    """Those that await the fate of a copy or an original across a close. They stay owed, in no report."""
+    counted: Readings = field(default_factory=lambda: Readings.joined([]))
+    """The next window's copies, for which originals have been passed over."""
+    contested: Readings = field(default_factory=lambda: Readings.joined([]))
+    """The originals in its reports whose copies are owed."""
+
+    def verdicts(self, failed: Collection[int], stored_s: float) -> list[Block]:
+        """For the twins: which readings of pairs across the close the nodes have stored."""
+        rows, listed = self.index.rows_of(self.contested.key)
+        stored = self.contested.at(listed).at(~np.isin(self.index.group_of[rows], list(failed)))
+        own = packed(self.window, stored, stored_s)
+        return [*own, *packed(self.window + 1, self.counted, stored_s)]
 
     @property
     def unlisted(self) -> Ints:
@@ -47,8 +76,11 @@ class Job:
 
 
 class Reporter:
-    def __init__(self, log: Log, site: str, timing: Timing) -> None:
-        self._window_ms = 1000 * timing.window_s
+    def __init__(self, log: Log, site: str, timing: Timing, has_twins: bool) -> None:
+        self._verdict_s = VERDICT_S if has_twins else 0.0
+        self._unsure_s: dict[int, dict[int, float]] = {}
+        """By window and key, since when a late original has waited for that."""
+        self._timing, self._window_ms = timing, 1000 * timing.window_s
         self._log, self._site, self._touch = log, site, Touch(timing)
         self.damaged = 0
         """How many blocks have failed their check, and been deleted."""
@@ -63,15 +95,20 @@ class Reporter:
                 self.damaged += 1
         return sound
 
-    def _of_keys(self, window: int, keys: Ints, owed: bool, since_ms: int = 0) -> Readings:
+    def _of_keys(
+        self, window: int, keys: Ints, owed: bool, since_ms: int = 0, only_stored: bool = False
+    ) -> Readings:
         """`keys` are in order."""
         ids, low, high = np.array(self._log.ranges(window, owed), np.int64).reshape(-1, 3).T
         wanted = ids[keys.searchsorted(low) < keys.searchsorted(high, "right")].tolist()
-        readings = Readings.joined([each for _, each in self._read(self._log.blocks(wanted))])
+        blocks = {
+            at: each for at, each in self._log.blocks(wanted).items() if each.stored_s or not only_stored
+        }
+        readings = Readings.joined([each for _, each in self._read(blocks)])
         readings = readings.at(readings.stamp >= 2 * since_ms) if since_ms else readings
         return readings.at(places_in(keys, readings.key)[1])
 
-    def job(self, lists: Lists, window: int, is_live: bool) -> Job:
+    def job(self, lists: Lists, window: int, is_live: bool, awake_s: float) -> Job:
         """Unless it `is_live`, only those groups are reported that have news for the nodes."""
         index, blocks = lists.index_at(window), self._log.owed(window)
         sound = self._read(blocks)
@@ -87,6 +124,16 @@ class Reporter:
             settled = self._of_keys(window, np.sort(np.r_[keys, readings.key]), owed=False)
             marks = np.r_[marks, np.full(len(settled.key), _SETTLED, np.uint8)]
             readings, marks = Readings.joined([readings, settled]).distinct(marks)
+        before, waits = self._originals_of(window, readings, marks == _OWN)
+        originals = self._late_originals(window, readings, marks == _OWN)
+        contested = readings.at(unsure := originals.unsure)
+        if not is_live:
+            waits = np.union1d(waits, unsure[~self._have_waited(window, contested.key, awake_s)])
+        waits = np.setdiff1d(waits, originals.passed)
+        deferred, contested = readings.at(waits), readings.at(np.setdiff1d(unsure, waits))
+        if len(left_out := np.r_[waits, originals.passed]):
+            (kept := np.ones(len(marks), bool))[left_out] = False
+            readings, marks = readings.at(kept), marks[kept]
         rows, listed = index.rows_of(readings.key)
         (groups := np.full(len(listed), NO_GROUP))[listed] = index.group_of[rows]
         is_fresh = marks & _SETTLED == 0
@@ -98,26 +145,67 @@ class Reporter:
         if is_live:
             chosen[:-2] |= np.array(self._touch.expected(index, window), bool)
         chosen[[NO_GROUP, NO_NEED]] = False
-        self._report(job, lists, np.flatnonzero(chosen), readings.at(chosen[groups]))
+        job.deferred, job.counted, job.contested = deferred, originals.counted, contested
+        places = np.flatnonzero(chosen)
+        own = readings.at(chosen[groups])
+        reports = reports_of(index, places, window, own, before, lists.timing, self._site)
+        job.reports = dict(zip(places.tolist(), reports, strict=True))
         twice = np.flatnonzero(readings.conflicts())
         job.conflicts = readings.key[twice[(marks[twice] & marks[twice - 1]) & ~np.uint8(_OWN) == 0]].tolist()
         return job
 
-    def _report(self, job: Job, lists: Lists, groups: Ints, readings: Readings) -> None:
-        early, since_ms = readings.key[readings.stamp < 2 * REACH_MS], 1000 * lists.timing.window_s - REACH_MS
+    def _originals_of(self, window: int, readings: Readings, is_new: Bools) -> tuple[Readings, Ints]:
+        """The settled readings that these may be copies of, and the places of new copies of owed ones."""
+        early, since_ms = np.flatnonzero(readings.stamp < 2 * (REACH_MS + 1)), self._window_ms - REACH_MS
+        if not len(early):
+            return Readings.joined([]), early
         # A job of the window before may settle it meanwhile, so its owed blocks are read first.
-        tails = [self._of_keys(job.window - 1, early, owed, since_ms) for owed in (True, False) if len(early)]
-        before = Readings.joined(tails).distinct()[0]
-        reports = reports_of(job.index, groups, job.window, readings, before, lists.timing, self._site)
-        job.reports = dict(zip(groups.tolist(), reports, strict=True))
+        owed, settled = (
+            self._of_keys(window - 1, readings.key[early], each, since_ms).distinct()[0]
+            for each in (True, False)
+        )
+        waits, copies = (copies_across(each, readings.at(early), self._timing)[1] for each in (owed, settled))
+        waits = early[np.setdiff1d(waits, copies)]
+        return settled, waits[is_new[waits]]
+
+    def _late_originals(self, window: int, readings: Readings, is_new: Bools) -> _Originals:
+        """Finds the new readings that have copies in the next window."""
+        late = np.flatnonzero(readings.stamp >= 2 * (self._window_ms - REACH_MS))
+        if not len(new := late[is_new[late]]):
+            return _Originals(new, Readings.joined([]), new)
+        keys = readings.key[new]
+        # A job may settle that window meanwhile, so its owed blocks are read first.
+        owed, stored = (self._of_keys(window + 1, keys, True, only_stored=each) for each in (False, True))
+        known = Readings.joined([stored, self._of_keys(window + 1, keys, owed=False)]).distinct()[0]
+        # The copy of a reading that was settled before it has not counted.
+        uncounted = copies_across(readings.at(late[~is_new[late]]), known, self._timing)[1]
+        kept, counted = new, new[:0]
+        while True:  # A reading may have a copy on its own side of the close too.
+            originals, copies = copies_across(readings.at(kept), known, self._timing)
+            counts = np.maximum(*(_count_in(each.key, known.key[copies]) for each in (readings, known)))
+            if not (is_passed := ~(np.isin(copies, uncounted) | are_fast(counts, self._timing))).any():
+                break
+            kept, counted = np.delete(kept, originals[is_passed]), np.union1d(counted, copies[is_passed])
+        unsure = copies_across(readings.at(kept), owed.distinct()[0], self._timing)[0]
+        return _Originals(
+            np.setdiff1d(new, kept), known.at(counted), new[np.isin(keys, readings.key[kept[unsure]])]
+        )
+
+    def _have_waited(self, window: int, keys: Ints, awake_s: float) -> Bools:
+        before = self._unsure_s.pop(window, {})
+        if len(keys):
+            self._unsure_s[window] = {key: before.get(key, awake_s) for key in keys.tolist()}
+        since_s = np.array([before.get(key, awake_s) for key in keys.tolist()])
+        return np.asarray(awake_s >= since_s + self._verdict_s)
 
     def settle(self, job: Job, failed: Collection[int], stored_s: float) -> bool:
         """`failed` are the groups whose reports were not stored. Returns whether anything is still owed."""
         left = np.isin(job.owners, list(failed))
         done = job.fresh.at(~left) if left.any() else job.fresh
         settled = packed(job.window, done, max(stored_s, job.stored_s))
-        self._log.replace(job.ids, packed(job.window, job.fresh.at(left)), settled)
-        return bool(left.any())
+        owed = [*packed(job.window, job.fresh.at(left)), *packed(job.window, job.deferred)]
+        self._log.replace(job.ids, owed, settled)
+        return bool(owed)
 
     def arrivals_near(self, keys: Ints, times_ms: Ints, reach_ms: int) -> Heard:
         """These sensors' readings that were dated by their arrival, in the windows near those times."""
@@ -142,6 +230,10 @@ class Reporter:
         self._log.replace(loose, packed(window, readings.distinct()[0]), [])
 
 
+def _count_in(ordered: Ints, keys: Ints) -> Ints:
+    return np.asarray(ordered.searchsorted(keys, "right") - ordered.searchsorted(keys))
+
+
 def _are_known(keys: Ints, is_fresh: Bools, stored: list[Ints]) -> Bools:
     """For each reading, whether the nodes have had its sensor's whole set in one report.
 
@@ -152,7 +244,7 @@ def _are_known(keys: Ints, is_fresh: Bools, stored: list[Ints]) -> Bools:
     sensors, most = keys[starts], np.zeros(len(starts), np.int64)
     for own in stored:
         firsts = runs_of(own)[0]
-        at = sensors.searchsorted(own[firsts])
-        most[at] = np.maximum(most[at], np.diff(firsts, append=len(own)))
+        at, is_found = places_in(sensors, own[firsts])
+        most[at[is_found]] = np.maximum(most[at[is_found]], np.diff(firsts, append=len(own))[is_found])
     is_known = most == np.diff(starts, append=len(keys))
     return np.asarray((is_known | (np.bincount(run[is_fresh], minlength=len(starts)) == 0))[run])

@@ -192,11 +192,11 @@ class Hub:
     def _troubles(self) -> list[str]:
         """What makes the site unhealthy for as long as it lasts."""
         if not (running := self.running):
-            return [self._closed] * (time.monotonic() > self._began_s + SETTLING_S)
+            return [self._closed] if time.monotonic() > self._began_s + SETTLING_S else []
         core, now = running.core, running.now()
         troubles = [each.trouble for each in running.sessions if each.trouble]
         is_cut_off = self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
-        core.unfit = next(iter(troubles), "it cannot reach the nodes" * is_cut_off)
+        core.unfit = next(iter(troubles), "it cannot reach the nodes" if is_cut_off else "")
         if time.monotonic() < self._began_s + SETTLING_S:
             return core.streams.unread.needs()
         if core.unfit or not core.state.unfit:

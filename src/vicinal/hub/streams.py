@@ -4,26 +4,27 @@ Decisions only. All that must be on disk before a message is acknowledged goes i
 """
 
 import math
-import zlib
+import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import count, takewhile
+from itertools import compress, count, takewhile
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from vicinal.core.arrays import Ints
 from vicinal.core.timing import DAY_S, time_text
 from vicinal.gateway.inputs.bridges import Bridges
 from vicinal.gateway.inputs.marks import is_mark
 from vicinal.gateway.notices import Notices
+from vicinal.hub.agreement import NO_DATE, SKEW_S_MAX, Agreement, Proposal, digests_of, records_in
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import Undated, Unread, Unreads, encoded
-from vicinal.hub.log import Entry
-from vicinal.hub.order import Order
+from vicinal.hub.held import LET_GO, LetGo, Undated, Unread, Unreads, decoded, encoded
+from vicinal.hub.log import POSTS, Entry
 from vicinal.hub.parsing import Input, Outcome
-from vicinal.hub.readings import Heard
-from vicinal.hub.ticks import LONG_QUEUE, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
+from vicinal.hub.readings import Block, Heard
+from vicinal.hub.ticks import LONG_QUEUE, MARGIN_TICKS, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
 from vicinal.hub.twins import Twin
 
 STRETCH_READINGS_MAX = 4_000_000
@@ -35,11 +36,13 @@ DEAF_LAG_S = 1.5
 """A session that brings no ticks is taken to have read up to this long ago."""
 TICKLESS_S = 5.0
 """After so long without one, a broker is taken to pass on no ticks."""
-MARGIN_TICKS = 2
+PROPOSAL_S = 0.8
+"""Reports wait so long for the messages of a proposal."""
 QUEUE_MIN = 10
 """No broker's limit is lower, so a shorter queue that lacks a will has not overflowed."""
 GAPS = "times a broker may have dropped messages that no hub heard"
-OTHER_ORDER = "the hubs have had its messages in different orders, so only one of them dates those at a time"
+OTHER_ORDER = "the hubs have had its messages in different orders, so each takes the date that it got first"
+OVERFLOWED = "messages had been let go for want of room, when the hub heard of an edit"
 NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
 _SPECIAL_TOPICS = "vicinal/marks/", "$vicinal/marks/", "$SYS/broker/connection/"
 
@@ -55,11 +58,13 @@ class Delivery(NamedTuple):
 class _Pending(NamedTuple):
     number: int
     item: Heard | Unread
+    digests: Ints = np.empty(0, np.int64)
+    """Those of its messages. Its readings name them by their places here."""
 
 
 @dataclass
 class _Doubt:
-    """Ticks whose messages this hub could not date, did not get, or leaves to a senior."""
+    """Ticks whose messages this hub could not date, or did not get."""
 
     source: str
     start: int
@@ -68,8 +73,6 @@ class _Doubt:
     loss: str = ""
     held: list[int] = field(default_factory=list)
     strangers: list[tuple[int, Unread]] = field(default_factory=list)
-    dated: Heard | None = None
-    """What to file if no senior does."""
 
 
 @dataclass
@@ -79,8 +82,9 @@ class Stream:
     topic: str
     """That of its ticks."""
     secret: bytes
+    agreement: Agreement
     bridges: Bridges = field(default_factory=Bridges)
-    order: Order = field(default_factory=Order)
+    undecided: list[tuple[Proposal, Stretch[_Pending]]] = field(default_factory=list)
     ticked_s: float = -math.inf
     """When the last tick came, by `Now.awake_s`."""
     opened_s: float = -math.inf
@@ -119,6 +123,26 @@ class Stream:
         is_reading = self.ticked_s > -math.inf and now.awake_s < self.heard_s + 1
         return own_s if is_reading else max(own_s, now.wall_s - DEAF_LAG_S)
 
+    def proposed_s(self, now: Now) -> float:
+        """The start of the first stretch that reports should wait for."""
+        starts = (each.start for own, each in self.undecided if now.awake_s < own.made_s + PROPOSAL_S)
+        return min(starts, default=math.inf) * TICK_MS / 1000
+
+    @property
+    def dated_until(self) -> int:
+        return self.undecided[0][1].start if self.undecided else self.ticks.judged_until
+
+    def dated_spans(self) -> list[tuple[int, int]]:
+        """The latest runs of ticks in which it heard and dated everything."""
+        until = self.undecided[0][1].start if self.undecided else sys.maxsize
+        return [(first, min(last, until)) for first, last in self.ticks.spans if first < until][-8:]
+
+
+def undated_among(places: set[int], heard: Heard) -> set[int]:
+    """Those of these messages that may have no time: some of their readings lack one, or none came."""
+    timeless = places.intersection(np.unique(heard.message[~heard.dated]).tolist())
+    return timeless | places.difference(np.unique(heard.message).tolist())
+
 
 def tick_at(time_s: float) -> int:
     return int(1000 * time_s // TICK_MS)
@@ -126,9 +150,11 @@ def tick_at(time_s: float) -> int:
 
 class Streams:
     def __init__(
-        self, streams: dict[str, Stream], filing: Filing, notices: Notices, seniors: list[str]
+        self, streams: dict[str, Stream], inputs: dict[str, Input], filing: Filing, notices: Notices
     ) -> None:
-        self.by_name, self._filing, self._notices, self._seniors = streams, filing, notices, seniors
+        """`inputs` has those of posts too."""
+        self._inputs, self._let_go = inputs, LetGo()
+        self.by_name, self._filing, self._notices = streams, filing, notices
         self.entry = Entry()
         """The next to be committed. Its owner swaps it for a new one."""
         self._doubts: list[_Doubt] = []
@@ -141,8 +167,9 @@ class Streams:
         self.shifts_ms: dict[int, int] = {}
         """For those that were `Stream.unticked`: from their guessed times to the next tick's."""
 
-    def resume(self, held: Iterable[tuple[int, Undated | Unread | None]], now: Now) -> None:
+    def resume(self, held: Iterable[tuple[int, Undated | Unread | None]], let_go: LetGo, now: Now) -> None:
         """Takes up what an earlier run left in the log."""
+        self._let_go = let_go
         for number, item in held:
             self._numbers = count(number + 1)
             if isinstance(item, Unread):
@@ -177,6 +204,7 @@ class Streams:
             if tick.publisher == stream.publisher:
                 stream.check_marks()
             stream.ticks.hear(tick, tick_at(now.wall_s) if now.is_proved else math.inf)
+            stream.agreement.hear(tick, stream.ticks.latest)
             if stream.ticks.current is not before:
                 stream.waiting = math.inf, 0
             self.judge(stream, now)
@@ -195,7 +223,6 @@ class Streams:
     def _take_live(self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now) -> None:
         stream.ticks.messages += len(topics)
         stream.queued += len(topics)
-        stream.ticks.current.checksum += sum(map(zlib.crc32, payloads))
         self._read(stream, topics, payloads, now, retained=False)
 
     def _read(
@@ -213,15 +240,19 @@ class Streams:
         elif len(timeless.key):
             guess = timeless.timed(round(1000 * received_s))
             number = self._hold(Undated.of(source.name, guess))
-            stretch.items.append(_Pending(number, timeless))
+            is_undated = np.bincount(timeless.message, minlength=len(topics)) > 0
+            digests = digests_of(compress(topics, chosen := is_undated.tolist()), compress(payloads, chosen))
+            places = (is_undated.cumsum() - 1)[timeless.message]
+            stretch.items.append(_Pending(number, timeless._replace(message=places), digests))
             if not stream.is_ticking(now):
                 stream.unticked[number] = round(1000 * received_s)
             stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1] + len(timeless.key)
         blank = Unread(source.name, "", 0, received_s, None, retained, topics, payloads, [[]] * len(topics))
         for number, item in self._hold_unread(source, blank, outcome):
             if is_datable:
-                stretch.items.append(_Pending(number, item))
+                stretch.items.append(_Pending(number, item, digests_of(item.topics, item.payloads)))
                 self._unjudged.add(number)
+                stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1]
 
     def _file_dated(self, outcome: Outcome, now: Now) -> Heard:
         """Returns the others."""
@@ -253,32 +284,50 @@ class Streams:
             stream.unticked.pop(number, None)
 
     def _hold_unread(self, source: Input, read: Unread, outcome: Outcome) -> list[tuple[int, Unread]]:
-        """Keeps those of the messages that have just been `read` which may give more."""
-        held, heard = [], outcome.heard
-        for places in (sorted(outcome.unsettled), sorted(outcome.strangers - outcome.unsettled.keys())):
-            if not places:
-                continue
-            need = outcome.unsettled.get(places[0], "")
-            if self.unread.is_full:
-                if need:
-                    self._filing.tally.losses.add(NO_ROOM, need, len(places))
-                continue
-            taken = {at: read.taken[at].copy() for at in places}
-            own = heard.at(np.isin(heard.message, places))
-            for at, key in zip(own.message.tolist(), own.key.tolist(), strict=True):
-                taken[at].append(key)
-            item = replace(
-                read,
-                digest=source.digest,
-                lists_number=self._filing.lists.given.number,
-                topics=[read.topics[at] for at in places],
-                payloads=[read.payloads[at] for at in places],
-                taken=list(taken.values()),
-                need=need,
-            )
-            held.append((self._hold(item), item))
-            self.unread.add(held[-1][0], item.brief())
+        """Keeps those of the messages that have just been `read` which may give more.
+
+        Returns all but the surplus of dated ones, which needs no tick.
+        """
+        read, heard, held = self._as_read(source, read), outcome.given, []
+        surplus = outcome.surplus - outcome.strangers - outcome.unsettled.keys()
+        if dated := surplus and surplus - undated_among(surplus, heard):
+            self._keep(replace(read.at(sorted(dated), heard), need="", is_surplus=True))
+        for places in outcome.unsettled.keys(), outcome.strangers - outcome.unsettled.keys(), surplus - dated:
+            if places:
+                need, item = outcome.unsettled.get(min(places), ""), read.at(sorted(places), heard)
+                item = replace(item, need=need, is_surplus=min(places) in surplus)
+                if number := self._keep(item):
+                    held.append((number, item))
         return held
+
+    def _as_read(self, source: Input, item: Unread) -> Unread:
+        return replace(item, digest=source.digest, lists_number=self._filing.lists.given.number)
+
+    def _keep(self, item: Unread) -> int:
+        """Returns its id, or zero if there is no room."""
+        if not self.unread.is_full(item.is_surplus):
+            self.unread.add(number := self._hold(item), item.brief())
+            return number
+        if item.need:
+            self._filing.tally.losses.add(NO_ROOM, item.need, len(item.topics))
+        elif item.is_surplus:
+            messages, number, last_s = self._let_go
+            number = number if messages else item.lists_number
+            self._note_let_go(LetGo(messages + len(item.topics), number, max(last_s, item.received_s)))
+        return 0
+
+    def _note_let_go(self, let_go: LetGo) -> None:
+        self._let_go = self.entry.notes[LET_GO] = let_go
+
+    def hold_posts(self, source: Input, posts: Unread) -> None:
+        """Keeps them for their surplus, here and on the twins' disks."""
+        if number := self._keep(self._as_read(source, posts)):
+            self.entry.own.append(Block(POSTS, self.entry.held[number] or b"", stored_s=posts.received_s))
+
+    def adopt(self, block: Block) -> None:
+        """Takes the posts that a twin holds."""
+        if isinstance(item := decoded(block.data), Unread):
+            self._keep(item)
 
     def connected(self, name: str, has_session: bool, now: Now) -> None:
         """Call it when a connection ends too."""
@@ -289,39 +338,81 @@ class Streams:
 
     def judge(self, stream: Stream, now: Now) -> None:
         for stretch in stream.ticks.judged():
-            # A hub with an empty disk knows no start. A twin that ticked before has what comes first.
-            start = stretch.start or stretch.end - SILENT_TICKS
-            doubt = _Doubt(stream.input.name, start, stretch.end, now.awake_s + TWIN_WAIT_S, stretch.loss)
-            doubt.held = [number for number, item in stretch.items if isinstance(item, Heard)]
-            unread = [(number, item) for number, item in stretch.items if isinstance(item, Unread)]
-            if stretch.is_adrift:
-                doubt.strangers = [each for each in unread if not each[1].need]
+            self._doubt(stream, stretch, stretch.items if stretch.is_adrift else [], stretch.loss, now)
+            if stretch.items and not stretch.is_adrift:
+                digests = np.concatenate([each.digests for each in stretch.items])
+                own = stream.agreement.propose(stretch.start, digests, stretch.whole_since, now)
+                self.entry.own.append(own.record.block(now.wall_s))
+                stream.undecided.append((own, stretch))
+
+    def _doubt(
+        self, stream: Stream, stretch: Stretch[_Pending], items: list[_Pending], loss: str, now: Now
+    ) -> None:
+        """Leaves those `items` to the twins."""
+        # A hub with an empty disk knows no start. A twin that ticked before has what comes first.
+        start = stretch.start or stretch.end - SILENT_TICKS
+        doubt = _Doubt(stream.input.name, start, stretch.end, now.awake_s + TWIN_WAIT_S, loss)
+        for number, item, _ in items:
+            if isinstance(item, Heard):
+                doubt.held.append(number)
+            elif item.need:
+                self._unjudged.discard(number)
             else:
-                self._date(stream, stretch, doubt, now)
-            self._unjudged -= dict(unread).keys() - dict(doubt.strangers).keys()
-            if doubt.held or doubt.loss or doubt.strangers:
-                self._doubts.append(doubt)
+                doubt.strangers.append((number, item))
+        if doubt.held or doubt.loss or doubt.strangers:
+            self._doubts.append(doubt)
 
-    def _date(self, stream: Stream, stretch: Stretch[_Pending], doubt: _Doubt, now: Now) -> None:
-        """It takes out of the `doubt` what it files."""
-        if stretch.is_whole:
-            stream.order.note(stretch.start, stretch.end, stretch.checksum)
-        for number, item in stretch.items:
-            if isinstance(item, Unread) and number in self.unread:
-                self.entry.held[number] = encoded(replace(item, tick=stretch.start))
-        if not doubt.held:
-            return
-        timeless = Heard.joined([item for _, item in stretch.items if isinstance(item, Heard)])
-        if self._seniors and stream.order.may_differ(now.awake_s) and not doubt.loss:
-            doubt.dated = timeless.timed(stretch.start * TICK_MS)
+    def adopt_dates(self, blocks: Iterable[Block]) -> None:
+        for record in records_in(blocks):
+            if stream := self.by_name.get(record.source):
+                stream.agreement.adopt(record)
+
+    def _decide(self, stream: Stream, twins: Sequence[Twin], run: str, rounds: int, now: Now) -> None:
+        undecided, stream.undecided, name = stream.undecided, [], stream.input.name
+        for own, stretch in undecided:
+            # The twins' records of an old stretch may be gone, so its messages could not be matched.
+            is_old = now.is_proved and stretch.start < tick_at(now.wall_s - SKEW_S_MAX)
+            is_left = is_old and any(each.covers(name, stretch.start, stretch.end) for each in twins)
+            if is_left or (own.is_contested and now.awake_s > own.made_s + SKEW_S_MAX):
+                self._doubt(stream, stretch, stretch.items, "", now)
+            elif stream.agreement.may_decide(own, twins, run, rounds, stream.ticks.latest, now):
+                self._date(stream, own, stretch, now)
+            else:
+                stream.undecided.append((own, stretch))
+
+    def _date(self, stream: Stream, own: Proposal, stretch: Stretch[_Pending], now: Now) -> None:
+        record, dates = stream.agreement.decide(own, now)
+        self.entry.own.append(record.block(now.wall_s))
+        is_moved, parts = (dates != stretch.start).any(), []
+        for number, item, digests in stretch.items:
+            ticks = dates[own.digests.searchsorted(digests)] if is_moved else dates[:1].repeat(len(digests))
+            if isinstance(item, Unread):
+                self._date_unread(number, item, ticks)
+                continue
+            if (is_doubtful := ticks == NO_DATE).any():
+                self.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
+                item = item.at(~is_doubtful[item.message])
+            parts.append(item.timed(ticks * TICK_MS))
+            self.release(number)
+        self._file(Heard.joined(parts), now)
+        if stream.agreement.reach(now):
             self._notices.tell("order", f"{stream.input.name}: {OTHER_ORDER}")
-        else:
-            self._file(timeless.timed(stretch.start * TICK_MS), now)
-            while doubt.held:
-                self.release(doubt.held.pop())
 
-    def review(self, twins: Sequence[Twin], now: Now) -> None:
-        """Gives up what has waited too long, and settles the doubts that twins have answered."""
+    def _date_unread(self, number: int, item: Unread, ticks: Ints) -> None:
+        self._unjudged.discard(number)
+        if number not in self.unread:
+            return
+        self.release(number)
+        for tick in np.unique(ticks).tolist():
+            part = item.at(np.flatnonzero(ticks == tick).tolist(), Heard.of([]))
+            part = replace(part, tick=None if tick == NO_DATE else tick)
+            self.unread.add(self._hold(part), part.brief())
+
+    def review(self, twins: Sequence[Twin], run: str, rounds: int, now: Now) -> None:
+        """Gives up what has waited too long, and settles what twins have answered.
+
+        It takes the log's run, and the `State.rounds` of the round that is ending.
+        """
         limit_s = max(STRETCH_S_MAX, self._filing.lists.timing.period_s)
         for stream in self.by_name.values():
             (since_s, readings), own = stream.waiting, stream.ticks.current
@@ -330,39 +421,17 @@ class Streams:
                 stream.ticks.give_up(tick_at(now.wall_s))
                 stream.waiting = math.inf, 0
                 self.judge(stream, now)
-            for frame in filter(None, (twin.frame for twin in twins)):
-                stream.order.compare(frame.state.sums.get(stream.input.name, ()), now.awake_s)
+            self._decide(stream, twins, run, rounds, now)
         self._doubts = [each for each in self._doubts if not self._is_settled(each, twins, now)]
 
-    def _is_dated(self, doubt: _Doubt, dated: Heard, seniors: Sequence[Twin], now: Now) -> bool:
-        """A senior that ticks may be cut off from this hub, and yet be reporting them."""
-        if not any(each.covers(doubt.source, doubt.start, doubt.end) for each in seniors):
-            ticks, end_s = self.by_name[doubt.source].ticks, doubt.end * TICK_MS / 1000
-            if not any(
-                ticks.hears(each.name) and not each.has_passed(end_s, now.awake_s) for each in seniors
-            ):
-                self._file(dated, now)
-            elif now.awake_s > doubt.until_s:
-                self.withhold(dated)
-            else:
-                return False
-        for number in doubt.held:
-            self.release(number)
-        return True
-
     def _is_settled(self, doubt: _Doubt, twins: Sequence[Twin], now: Now) -> bool:
-        if doubt.dated:
-            return self._is_dated(
-                doubt, doubt.dated, [each for each in twins if each.name in self._seniors], now
-            )
-        is_covered = any(twin.covers(doubt.source, doubt.start, doubt.end) for twin in twins)
-        passed = all(
-            twin.has_passed(doubt.end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins
-        )
+        skew = self.by_name[doubt.source].agreement.reach(now)
+        start, end = doubt.start - skew, doubt.end + skew
+        is_covered = any(twin.covers(doubt.source, start, end) for twin in twins)
+        passed = all(twin.has_passed(end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins)
         # What it cannot date may be among the older readings that this disk has yet to copy.
         passed &= not doubt.held or all(twin.frame and twin.frame.is_complete for twin in twins)
-        # A queue drops messages between ticks too, so the twin's must have been far from full.
-        around = doubt.start - MARGIN_TICKS, doubt.end + MARGIN_TICKS
+        around = start - MARGIN_TICKS, end + MARGIN_TICKS
         is_heard = any(twin.covers(doubt.source, *around) for twin in twins) if doubt.loss else is_covered
         if not (is_heard or passed or now.awake_s > doubt.until_s):
             return False
@@ -390,7 +459,7 @@ class Streams:
         strangers = (
             at
             for at, each in self.unread.strangers.items()
-            if each.lists_number != number and at not in self._unjudged and each.source in self.by_name
+            if each.lists_number != number and at not in self._unjudged and each.source in self._inputs
         )
         return list(dict.fromkeys([*outdated, *strangers]))
 
@@ -399,11 +468,17 @@ class Streams:
         self.release(number)
         if not isinstance(item, Unread):
             return
-        source = self.by_name[item.source].input
+        source = self._inputs[item.source]
         outcome = source.read(item.topics, item.payloads, item.received_s, item.retained)
-        pairs = zip(outcome.heard.message.tolist(), outcome.heard.key.tolist(), strict=True)
-        outcome.heard = outcome.heard.at(np.array([key not in item.taken[at] for at, key in pairs], bool))
+        outcome.heard = item.news_in(outcome.heard)
+        outcome.ambiguous = [row for row in outcome.ambiguous if row[1] not in item.taken[row[0]]]
         timeless = self._file_dated(outcome, now)
+        if item.posted_ms:
+            has_time = (times_ms := np.array(item.posted_ms))[timeless.message] > 0
+            self._file(timeless.at(has_time).timed(times_ms), now)
+            self.withhold(timeless.at(~has_time).timed(round(1000 * item.received_s)))
+            self._keep(self._as_read(source, item.at(list(range(len(times_ms))), outcome.given)))
+            return
         if item.tick is not None:
             self._file(timeless.timed(item.tick * TICK_MS), now)
         elif not item.is_covered:
@@ -418,19 +493,28 @@ class Streams:
         lists = self._filing.lists.given
         oldest_s = now.wall_s - DAY_S * lists.terms[-1].lateness_days if now.is_proved else -math.inf
         for number, each in list(self.unread.strangers.items()):
-            is_read = each.lists_number == lists.number or each.source not in self.by_name
+            is_read = each.lists_number == lists.number or each.source not in self._inputs
             if is_read and each.received_s < confirmed_s:
                 self.release(number)
+        messages, number, last_s = self._let_go
+        if messages and number != lists.number:
+            self._filing.tally.losses.add(OVERFLOWED, "they may have had values of a new kind", messages)
+        if messages and (number != lists.number or last_s < confirmed_s):
+            self._note_let_go(LetGo())
         for number, each in list(
             takewhile(lambda pair: pair[1].received_s < oldest_s, self.unread.needy.items())
         ):
             self.release(number)
             self._filing.tally.losses.add(NO_ROOM, each.need, each.messages)
 
+    def read_until_s(self, confirmed_s: float) -> float:
+        """The messages from before this time have been read by lists that were confirmed after them."""
+        return min([confirmed_s, *(each.received_s for each in self.unread.strangers.values())])
+
     def settled_until(self, name: str) -> int:
         """The tick before which nothing of this input is in doubt."""
         doubts = (each.start for each in self._doubts if each.source == name and each.held)
-        return min([self.by_name[name].ticks.judged_until, *doubts])
+        return min([self.by_name[name].dated_until, *doubts])
 
     def unfit(self, now: Now) -> str:
         """Why it needs a twin for some of what the brokers have confirmed."""
@@ -439,5 +523,5 @@ class Streams:
                 return f"it has not subscribed to {name}"
             if not stream.ticks.is_whole and now.awake_s < max(stream.ticked_s, stream.opened_s) + TICKLESS_S:
                 return f"it cannot date the messages of {name} yet"
-        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts if not each.dated)
+        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts)
         return "it relies on a twin for messages that it missed" if relies else ""

@@ -22,7 +22,7 @@ from vicinal.gateway.imputation.energy import NEPERS_PER_DB
 from vicinal.gateway.imputation.spreads import error_sds, priors_of
 from vicinal.gateway.windowing.cadence import HOLE_GAPS, JITTER_SHARE
 from vicinal.gateway.windowing.sheet import COPY_MS, periods_of
-from vicinal.hub.lists import KIND_MASK, Index, places_in
+from vicinal.hub.lists import KIND_MASK, Index
 from vicinal.hub.readings import Readings, runs_of
 from vicinal.hub.ticks import TICK_MS
 
@@ -138,18 +138,35 @@ def _conflicts_and_copies(
     ms, equal = readings.ms, np.zeros(len(run), bool)
     gap_ms, equal[1:] = np.diff(ms, prepend=0), readings.value[1:] == readings.value[:-1]
     equal[starts] = False
+    copies = equal & _are_close(gap_ms, readings.stamp)
     if len(before.key):
-        lasts = before.at(np.r_[before.key[1:] != before.key[:-1], True])
-        places, found = places_in(readings.key[starts], lasts.key)
-        firsts, lasts = starts[places[found]], lasts.at(found)
-        gap_ms[firsts] = 1000 * timing.window_s - lasts.ms + ms[firsts]
-        equal[firsts] = readings.value[firsts] == lasts.value
-    if (copies := equal & ((gap_ms <= COPY_MS) | ((gap_ms == TICK_MS) & (readings.stamp & 1 == 1)))).any():
+        copies[copies_across(before, readings, timing)[1]] = True
+    if copies.any():
         (begins := ~copies)[starts] = True
         original = np.maximum.accumulate(np.where(begins, np.arange(len(run)), 0))
-        is_fast = np.bincount(run[~copies], minlength=len(starts)) > 2 * timing.readings + 1
+        is_fast = are_fast(np.bincount(run[~copies], minlength=len(starts)), timing)
         copies &= (ms - ms[original] <= REACH_MS) & ~is_fast[run]
     return readings.conflicts(), copies
+
+
+def _are_close(gap_ms: Ints, later_stamps: Ints) -> Bools:
+    return np.asarray((gap_ms <= COPY_MS) | ((gap_ms == TICK_MS) & (later_stamps & 1 == 1)))
+
+
+def are_fast(counts: Ints, timing: Timing) -> Bools:
+    """Whether sensors with so many readings in a window may well read one value twice in an instant."""
+    return np.asarray(counts > 2 * timing.readings + 1)
+
+
+def copies_across(before: Readings, after: Readings, timing: Timing) -> tuple[Ints, Ints]:
+    """For two windows' readings in order: the places of sensors' last ones, and of those ones' copies."""
+    firsts = runs_of(after.key)[0]
+    lasts = before.key.searchsorted(after.key[firsts], "right") - 1
+    lasts, firsts = lasts[lasts >= 0], firsts[lasts >= 0]
+    last, first = before.at(lasts), after.at(firsts)
+    is_close = _are_close(1000 * timing.window_s - last.ms + first.ms, first.stamp)
+    is_copy = is_close & (last.key == first.key) & (last.value == first.value)
+    return lasts[is_copy], firsts[is_copy]
 
 
 def _periods_heard(stamps: Ints, starts: Ints, run: Ints, taken: Ints, timing: Timing) -> Ints:
@@ -157,7 +174,21 @@ def _periods_heard(stamps: Ints, starts: Ints, run: Ints, taken: Ints, timing: T
         return np.ones(len(starts), np.int64)
     is_new = np.diff(periods_of(stamps, taken, timing), prepend=0) != 0
     is_new[starts] = True
-    return np.bincount(run[is_new])
+    count, size = np.bincount(run[is_new]), timing.readings
+    if len(at := np.flatnonzero((count < np.minimum(taken, size)) & (taken <= size + 1))):
+        count[at] = _periods_in_reach(stamps // (1000 * timing.period_s), starts[at], taken[at], size)
+    return count
+
+
+def _periods_in_reach(periods: Ints, starts: Ints, taken: Ints, size: int) -> Ints:
+    """How many periods are filled if each reading may move by one. No further reading lowers that."""
+    count, last = np.zeros(len(starts), np.int64), np.full(len(starts), -1)
+    for turn in range(taken.max()):
+        own = periods[starts + np.minimum(turn, taken - 1)]
+        free = np.maximum(last + 1, own - 1)
+        fills = (turn < taken) & (free <= np.minimum(own + 1, size - 1))
+        count[fills], last[fills] = count[fills] + 1, free[fills]
+    return count
 
 
 def _covers(

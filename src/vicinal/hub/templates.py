@@ -71,6 +71,8 @@ class Template:
     scales: Floats
     offsets: Floats
     later_s: Floats
+    has_surplus: bool
+    """See `has_surplus`. It is the same for all its messages, which have the same fields and kinds."""
     hits: float = 0.0
 
     def read(self, subjects: list[bytes], lists: Lists, now_s: float) -> tuple[Heard, Ints] | None:
@@ -133,18 +135,23 @@ class Templates:
         self.known: list[Template] = []
         self._credit = float(FIRST_PROBES)
 
-    def read(self, subjects: list[bytes], now_s: float) -> tuple[list[Heard], list[int]]:
-        """What the templates make of these messages, and the places of those that none accepts."""
-        parts, left = [], np.arange(len(subjects))
+    def read(self, subjects: list[bytes], now_s: float) -> tuple[list[Heard], list[int], list[int]]:
+        """What the templates make of these messages, and two lists of places.
+
+        The first has the messages with a surplus, and the second those that no template accepts.
+        """
+        parts, surplus, left = [], [], np.arange(len(subjects))
         for template in self.known:
             if subjects and (found := template.read(subjects, self._lists, now_s)):
                 heard, taken = found
                 parts.append(heard._replace(message=left[heard.message]))
+                if template.has_surplus:
+                    surplus += left[taken].tolist()
                 template.hits += len(taken)
                 (rest := np.ones(len(left), bool))[taken] = False
                 left, subjects = left[rest], list(compress(subjects, rest.tolist()))
         self.known.sort(key=lambda each: -each.hits)
-        return parts, left.tolist()
+        return parts, surplus, left.tolist()
 
     def learn(self, message: Message, parsed: Parsed) -> bool:
         """Takes a message that no template accepted. Returns whether there is a new one."""
@@ -167,6 +174,11 @@ class Templates:
             each.hits /= 2
         self.known[TEMPLATES_MAX - 1 :] = [template]
         return True
+
+
+def has_surplus(parsed: Parsed) -> bool:
+    """Whether it has a number that would be a reading if an edit gave its device another kind."""
+    return bool(parsed.unlisted_kinds or parsed.other_field)
 
 
 def _is_plain(parsed: Parsed) -> bool:
@@ -199,6 +211,7 @@ class _Sample:
     ) -> None:
         self._parser, self._now_s, self._kinds = parser, message.received_s, kinds
         self._readings, self._is_dated = parsed.readings, not parsed.by_arrival
+        self._has_surplus = has_surplus(parsed)
         self._device = device = parsed.readings[0].sensor
         self._other = str(73 + (device == "73")) if device.isdigit() else f"other-{device}"
         self._sensors = Sensors.at_all_times({device: kinds, self._other: kinds})
@@ -263,6 +276,7 @@ class _Sample:
             np.array([slots[at].scale for at in given]),
             np.array([slots[at].offset for at in given]),
             np.array(later_s),
+            self._has_surplus,
         )
 
     def _pattern(self, groups: list[int]) -> re.Pattern[bytes]:

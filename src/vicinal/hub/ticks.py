@@ -27,6 +27,8 @@ AHEAD_TICKS_MAX = 40
 USUAL_QUEUE = 1000
 """Mosquitto's default. A queue that held so many messages, and no tick, may have overflowed."""
 SPANS_KEPT = 64
+MARGIN_TICKS = 2
+"""A queue drops messages between ticks too, so it has been far from full only this far from a gap."""
 T = TypeVar("T")
 
 
@@ -35,20 +37,27 @@ class Tick(NamedTuple):
     """Its hub's name, and after a slash something new for each connection."""
     serial: int
     number: int
+    sums: tuple[int, ...] = ()
+    """The checksums of the proposals that its hub has decided unchanged since its last tick."""
+
+    @property
+    def hub(self) -> str:
+        return self.publisher.rpartition("/")[0]
 
     @classmethod
     def before_first(cls, hub: str) -> "Tick":
         return cls(f"{hub}/{secrets.token_hex(6)}", -1, 0)
 
     def signed(self, secret: bytes) -> bytes:
-        text = b"%b %d %d" % (self.publisher.encode(), self.serial, self.number)
+        sums = b"".join([b"%x," % each for each in self.sums])
+        text = b"%b %d %d %b" % (self.publisher.encode(), self.serial, self.number, sums)
         return b"%b %b" % (text, hmac.digest(secret, text, "sha256")[:12].hex().encode())
 
     @classmethod
     def verified(cls, payload: bytes, secret: bytes) -> "Tick | None":
         try:
-            publisher, serial, number, _ = payload.decode().rsplit(" ", 3)
-            tick = cls(publisher, int(serial), int(number))
+            publisher, serial, number, sums, _ = payload.decode().rsplit(" ", 4)
+            tick = cls(publisher, int(serial), int(number), tuple(int(e, 16) for e in sums.split(",")[:-1]))
         except ValueError:
             return None
         return tick if hmac.compare_digest(tick.signed(secret), payload) else None
@@ -65,7 +74,8 @@ class Stretch(Generic[T]):
     """Why the broker may have left messages out of it."""
     is_whole: bool = True
     """Whether the readings' topic was subscribed to all through it."""
-    checksum: int = 0
+    whole_since: int = 0
+    """Once it is judged, the tick from which everything up to it was heard."""
     items: list[T] = field(default_factory=list)
     """What waits for its verdict."""
     awaited: set[str] = field(default_factory=set)
@@ -88,6 +98,8 @@ class Ticks(Generic[T]):
         self.current: Stretch[T] = Stretch(reached, is_adrift=True)
         self._ended: deque[Stretch[T]] = deque()
         self._last: dict[str, Tick] = {}
+        self._retired: set[str] = set()
+        """The publishers whose hubs have connected anew."""
         self._highest = 0
         self._heard: dict[str, int] = {}
         """By hub, its first tick since the stream was last broken."""
@@ -118,11 +130,6 @@ class Ticks(Generic[T]):
     def is_whole(self) -> bool:
         """Whether it heard and dated everything in the last stretch that it has judged."""
         return bool(self.spans) and self.spans[-1][1] == self.judged_until and not self.current.is_adrift
-
-    def hears(self, hub: str) -> bool:
-        """Whether that hub is still ticking."""
-        ticks = (each for name, each in self._last.items() if name.startswith(f"{hub}/"))
-        return any(each.number >= self._highest - SILENT_TICKS - SKEW_TICKS for each in ticks)
 
     def restart(self, has_session: bool = True) -> None:
         """A connection has begun or ended. The next may bring again what this one did."""
@@ -155,14 +162,23 @@ class Ticks(Generic[T]):
             # One that is first heard in mid-run may be an awaited one, on another connection.
             each.is_adrift |= not follows and (tick.publisher in each.awaited if last else bool(each.awaited))
             each.awaited.discard(tick.publisher)
+        if follows and not last:
+            self._retire_others(tick)
         if last and not follows:
             own.is_adrift, own.loss, self._heard = True, OVERFLOW, {}
             self.overflows += 1
         elif not follows and tick.number > self._highest + 1:
             own.is_adrift = True
-        self._heard.setdefault(tick.publisher.rpartition("/")[0], tick.number)
+        self._heard.setdefault(tick.hub, tick.number)
         if tick.number > self._highest:
             self._rise(tick, is_next=bool(last and last.number == self._highest == tick.number - 1))
+
+    def _retire_others(self, first: Tick) -> None:
+        """Its hub's earlier connections will give no more ticks, so nothing waits for them."""
+        over = {name for name, last in self._last.items() if last.hub == first.hub} - {first.publisher}
+        self._retired = self._retired & self._last.keys() | over
+        for each in self._ended:
+            each.awaited -= over
 
     def _rise(self, tick: Tick, is_next: bool) -> None:
         """If it `is_next` after its publisher's last, that had no time to miss another's."""
@@ -179,7 +195,7 @@ class Ticks(Generic[T]):
             return
         if not (is_next or own.is_adrift):
             own.awaited = {name for name, last in self._last.items() if last.number >= before - SILENT_TICKS}
-            own.awaited.discard(tick.publisher)
+            own.awaited -= {tick.publisher, *self._retired}
         own.end, self.current = tick.number, Stretch(tick.number, is_whole=self.is_subscribed)
         self._ended.append(own)
 
@@ -192,7 +208,9 @@ class Ticks(Generic[T]):
                 break
             taken.append(self._ended.popleft())
             self.has_dated |= not own.is_adrift and bool(self._highest)
+            own.whole_since = own.end
             if own.is_whole and not own.is_adrift:
                 joins = self.spans and self.spans[-1][1] == own.start
-                self.spans.append((self.spans.pop()[0] if joins else own.start, own.end))
+                own.whole_since = self.spans.pop()[0] if joins else own.start
+                self.spans.append((own.whole_since, own.end))
         return taken

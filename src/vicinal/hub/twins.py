@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 import msgspec
 
 from vicinal.hub.log import Cursor, Log
-from vicinal.hub.order import Sum
 from vicinal.hub.readings import Block
 
 FORMAT = 1
@@ -37,6 +36,8 @@ class Copied(msgspec.Struct, frozen=True, array_like=True):
     until: int = 0
     rounds: int = 0
     """The `State.rounds` that it has heard of."""
+    has_recent: bool = False
+    """Whether it has the claims and the recent windows of all those."""
 
 
 class State(msgspec.Struct, frozen=True):
@@ -49,9 +50,7 @@ class State(msgspec.Struct, frozen=True):
     reached_s: float = 0.0
     """Up to when it has read all its inputs."""
     spans: dict[str, list[tuple[int, int]]] = {}
-    """Each MQTT input's `Ticks.spans`."""
-    sums: dict[str, list[Sum]] = {}
-    """Each one's `Order.latest`."""
+    """Each MQTT input's `Stream.dated_spans`."""
     proved_s: float = 0.0
     """Its time, if the nodes have proved its clock."""
     unfit: str = ""
@@ -164,6 +163,10 @@ class Twin:
     def has(self, commit: Cursor) -> bool:
         return self.copied.run == commit.run and self.copied.after < commit.serial <= self.copied.until
 
+    def has_round(self, run: str, rounds: float) -> bool:
+        """Whether it has the claims and dates of this hub's rounds up to that one."""
+        return self.copied.run == run and self.copied.has_recent and self.copied.rounds >= rounds
+
     def has_all_until(self, commit: Cursor) -> bool:
         return self.copied.run == commit.run and self.copied.after < 0 and commit.serial <= self.copied.until
 
@@ -171,7 +174,9 @@ class Twin:
         if not (frame := self.frame):
             return Copied()
         run, serial = frame.state.head
-        return Copied(run, -1 if frame.is_complete else frame.began, serial, frame.state.rounds)
+        return Copied(
+            run, -1 if frame.is_complete else frame.began, serial, frame.state.rounds, frame.has_recent
+        )
 
     def covers(self, source: str, start: int, end: int) -> bool:
         """Whether it heard and dated all of these ticks' messages, and this disk has the readings."""

@@ -14,10 +14,11 @@ from vicinal.core.timing import FOREVER, HOUR_S
 from vicinal.gateway.spool.uncounted import Uncounted
 from vicinal.hub import claims
 from vicinal.hub.agenda import Task
+from vicinal.hub.agreement import RECORDS_KEPT_S
 from vicinal.hub.core import HubCore
 from vicinal.hub.filing import Now
 from vicinal.hub.held import decoded
-from vicinal.hub.log import CLAIMS, Cursor, Log
+from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Log
 from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
 from vicinal.hub.uplink import Uplink
@@ -41,7 +42,10 @@ class Upkeep:
     ) -> None:
         """`rounds` fires after each commit."""
         self._core, self._log, self._uplink, self._now, self._rounds = core, log, uplink, now, rounds
-        self._reporter, self._unsynced = Reporter(log, core.own.site, core.timing), set[Path]()
+        self._reporter, self._unsynced = (
+            Reporter(log, core.own.site, core.timing, bool(core.twins)),
+            set[Path](),
+        )
         self._uncounted = Uncounted(data_dir, self._unsynced.update)
         self._obeyed = log.note("orders", list[tuple[float, ...]], [])
         self._tasks = Background()
@@ -80,7 +84,9 @@ class Upkeep:
     async def _report(self, task: Task) -> None:
         core, began_s = self._core, time.monotonic()
         lists = core.filing.lists
-        job = await asyncio.to_thread(self._reporter.job, lists, task.window, task.is_live)
+        job = await asyncio.to_thread(
+            self._reporter.job, lists, task.window, task.is_live, self._now().awake_s
+        )
         work_s = time.monotonic() - began_s
         result = await self._uplink.deliver(job, task.is_live)
         failed, is_outdated = result.failed.copy(), result.is_outdated
@@ -94,6 +100,7 @@ class Upkeep:
             failed.clear()
         if job.conflicts:
             core.filing.count("conflicts", np.array(job.conflicts))
+        core.streams.entry.own += job.verdicts(result.failed, result.stored_s or self._now().wall_s)
         is_owed = await asyncio.to_thread(self._reporter.settle, job, failed, result.stored_s)
         is_outdated &= is_owed or bool(failed - {NO_GROUP})
         if is_outdated:
@@ -189,13 +196,16 @@ class Upkeep:
             streams.reread(number, decoded(data), self._now())
         number, confirmed_s = self._uplink.confirmed
         is_current = number == self._core.filing.lists.given.number
-        streams.forget_unread(confirmed_s - CHORES_S if is_current else -math.inf, self._now())
+        until_s = confirmed_s - CHORES_S if is_current else -math.inf
+        streams.forget_unread(until_s, self._now())
+        await asyncio.to_thread(self._log.forget_older, POSTS, streams.read_until_s(until_s))
 
     async def _trim(self) -> None:
         core, now = self._core, self._now()
         if not now.is_proved:
             return
-        await asyncio.to_thread(self._log.forget_claims, now.wall_s - MEMORY_S)
+        await asyncio.to_thread(self._log.forget_older, CLAIMS, now.wall_s - MEMORY_S)
+        await asyncio.to_thread(self._log.forget_older, DATES, now.wall_s - RECORDS_KEPT_S)
         until_s = time.monotonic() + CHORES_S
         while time.monotonic() < until_s and (oldest := await asyncio.to_thread(self._log.oldest_settled)):
             if oldest >= core.filing.oldest(now):

@@ -134,8 +134,8 @@ class Uplink:
     async def deliver(self, job: Job, is_live: bool) -> Delivered:
         """With no reports it still asks a node, since newer lists may have a place for more."""
         result = Delivered(set(job.reports))
-        batches = list(_batches(job)) or [(tuple(self._nodes.names), [])] * bool(len(job.unlisted))
-        until_s = monotonic_s() + LIVE_S * is_live
+        batches = list(_batches(job)) or ([(tuple(self._nodes.names), [])] if len(job.unlisted) else [])
+        until_s = monotonic_s() + (LIVE_S if is_live else 0.0)
         await asyncio.gather(*(self._deliver(job, *each, until_s, result) for each in batches))
         return result
 

@@ -125,7 +125,7 @@ class _Narrator:
             held = sum(row["lo"] <= truth[row["id"]] <= row["hi"] for row in estimated)
             line += f" ({held / len(estimated):.0%} of their bounds hold the truth)"
         unknown = len(rows) - len(exact) - len(estimated)
-        self._say(line + f", {unknown:,} unknown" * bool(unknown))
+        self._say(line + (f", {unknown:,} unknown" if unknown else ""))
         with contextlib.suppress(Unavailable):
             self._show_news()
 

@@ -38,7 +38,7 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
             deployment.start_hub(hub.name)
         deployment.start_gateways(groups)
         deployment.write_listing()
-        started = f"{len(nodes)} central nodes" + f", {len(hubs)} hubs" * bool(hubs)
+        started = f"{len(nodes)} central nodes" + (f", {len(hubs)} hubs" if hubs else "")
         say(f"Started {started} and {len(gateways):,} gateways. Ctrl-C ends them.")
         say(f"Processes: {deployment.listing}\nLogs: {deployment.logs}")
         waiting, ended = dict(zip(nodes, site.reader_urls(), strict=True)), set[str]()

@@ -130,7 +130,7 @@ class Timekeeper:
             found.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the site's time is used")
         newest = acceptance.newest_window(self._states())
         if (ahead_s := self._timing.close_s(newest) - now_s) > 2 * AGREEMENT_S:
-            remedy = ", unless `vicinal time accept` retracts the later ones" * (ahead_s > STEP_S)
+            remedy = ", unless `vicinal time accept` retracts the later ones" if ahead_s > STEP_S else ""
             found.append(
                 f"the clocks were set back, so the next window is published in {ahead_s:.0f} s{remedy}"
             )

@@ -9,13 +9,15 @@ import msgspec
 import pyarrow as pa
 
 from vicinal.client.client import Client
-from vicinal.core.timing import DAY_S, HOUR_S
+from vicinal.core.errors import Unavailable
+from vicinal.core.timing import DAY_S
 from vicinal.opendata.rows import RowMaker
 from vicinal.opendata.settings import PublishSettings
 from vicinal.quality.air import Correction, read_references
 from vicinal.quality.calibration import LEVEL_DAYS
 from vicinal.quality.days import Day, DayMaker, fetch_days, first_days
 from vicinal.quality.source import Published
+from vicinal.schema.errors import NotFound
 from vicinal.schema.limits import DIGEST_DAYS_MAX
 
 EDITION = 2
@@ -27,7 +29,7 @@ class HoursAsRead:
 
     def __init__(self, client: Client, source: Published, settings: PublishSettings, folder: Path) -> None:
         self._client, self._site, self._network = client, source.site, source.network
-        self._end_s = int(source.end_s) // HOUR_S * HOUR_S
+        self._end_s = source.whole_hours_end_s
         self._correction, stations = None, []
         if settings.references:
             is_station = read_references(folder / settings.references, self._network)
@@ -44,10 +46,18 @@ class HoursAsRead:
         found, step_s = defaultdict[int, dict[str, str]](dict), DIGEST_DAYS_MAX * DAY_S
         for cell, first_s, end_s in first_days(self._client, self._site, 0, self._end_s):
             for from_s in range(first_s, end_s, step_s):
-                query = {"from": from_s, "to": min(from_s + step_s, end_s)}
-                for day_s, digest in self._client.get(f"/v1/cells/{cell}/days", **query).items():
+                for day_s, digest in self._digests_of(cell, from_s, min(from_s + step_s, end_s)).items():
                     found[int(day_s)][cell] = digest
         return found
+
+    def _digests_of(self, cell: str, start_s: int, end_s: int) -> dict[str, str]:
+        query = {"from": start_s, "to": end_s}
+        try:
+            return dict(self._client.get(f"/v1/cells/{cell}/days", **query))
+        except NotFound as error:
+            raise Unavailable(
+                "a node is of a release that cannot tell which days have changed; see `vicinal upgrade`"
+            ) from error
 
     def outdated(self, published: Mapping[int, str]) -> list[int]:
         """A day's corrected values rest on the days before it, so they follow a change in any of those.

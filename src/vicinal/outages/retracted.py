@@ -35,13 +35,13 @@ def summed_up(records: Iterable[Record], has_ended: bool, present: int, timing: 
 
 def _dated_by(silence: Silence, present: int, hold: int) -> Spell:
     """One that counted still does, under the same name."""
-    first, end = min(silence.first, present - hold * silence.counts), min(silence.end, present)
+    first, end = min(silence.first, present - (hold if silence.counts else 0)), min(silence.end, present)
     return Spell(
         silence.gateway,
         first,
         None if silence.end == FOREVER else end,
         end + hold if silence.connected else -1,
-        (end - first) * silence.connected,
+        end - first if silence.connected else 0,
         None if silence.named == first else silence.named,
         silence.back,
     )

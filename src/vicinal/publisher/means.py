@@ -78,7 +78,7 @@ def _means_in(
         sd=rounded_up(sd[kept]),
         suspect=np.isin(place[kept], np.frombuffer(report.suspects, "<u2")),
         version=np.zeros(np.count_nonzero(kept), np.uint32),
-        received=received[kept] + RELAYED_RANK * relayed,
+        received=received[kept] + (RELAYED_RANK if relayed else 0),
     )
 
 

@@ -311,7 +311,7 @@ class Received:
         apart = np.abs(mean - self.mean[sensors])
         apart[with_leq] = np.fmax(apart[with_leq], np.abs(leq - self.leq[sensors[with_leq]]))
         apart *= apart > 1e-6 * np.abs(mean)  # A calibrated mean is rounded when it is stored.
-        return np.asarray(apart / REACH_SDS + self.sd[sensors] * (not relayed))
+        return np.asarray(apart / REACH_SDS + (0.0 if relayed else self.sd[sensors]))
 
     def _note_parts(
         self,

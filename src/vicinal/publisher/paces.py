@@ -63,4 +63,4 @@ def _watched(rule: Rule, layout: Layout, districts: Ints) -> str:
     ids = layout.city.district_ids
     names = [name for each in districts.tolist() if (name := ids[each]) in (rule.districts or [name])]
     more = len(names) - NAMED_MAX
-    return ", ".join(names[:NAMED_MAX]) + f" and {more} more" * (more > 0)
+    return ", ".join(names[:NAMED_MAX]) + (f" and {more} more" if more > 0 else "")

@@ -22,7 +22,7 @@ from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.core.settings.layout import Layout
 from vicinal.core.settings.rules import Rule
 from vicinal.core.timing import SPAN
-from vicinal.estimator.engine import Estimator
+from vicinal.estimator.engine import Estimator, OutOfTime
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.outages.tracker import Tracker, has_outage
 from vicinal.places.listed import ListedPlaces, PlaceRows
@@ -179,6 +179,7 @@ class Publisher:
         relayed: Sequence[bytes] = (),
     ) -> Block:
         block = self._unjudged(window, reports, halo, overloaded, relayed)
+        overloaded = overloaded or late_estimates.is_unestimated(block)
         with self._guard("alerts", window):
             trial, level = self.configuration.settings.simulated, self.configuration.level
             state = self.alerts.decide(block.summary, trial, self._draft, overloaded, level)
@@ -217,7 +218,7 @@ class Publisher:
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
-            rows = self._place_rows(block, overloaded)
+            rows = self._place_rows(block, overloaded or late_estimates.is_unestimated(block))
             block = replace(block, places=rows.published)
             with self._guard("alerts", window):
                 watched = self._watched.of(block, rows, self.configuration)
@@ -465,9 +466,11 @@ class Publisher:
         if not overloaded:
             with self._guard("estimator", window):
                 self._forget(window, standing)
-                estimates = self.estimator.estimate(
-                    window, seen := self._observations(window, received, standing)
-                )
+                seen = self._observations(window, received, standing)
+                try:
+                    estimates = self.estimator.estimate(window, seen)
+                except OutOfTime:
+                    return self._estimate(window, received, standing, overloaded=True)
                 if self.configuration.level < 2:
                     estimates = replace(estimates, likely_curves=None)
                 rows, _ = with_received(

@@ -19,6 +19,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.quantities.channels import limits_of
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.sensors.city import EARTH_RADIUS_M
+from vicinal.core.sensors.groups import shown
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN
 from vicinal.quality.neighbours import median
 from vicinal.recording.folder import Recording
@@ -43,22 +44,25 @@ class Network:
     is_evidence: Bools
     lat: Floats
     lon: Floats
+    gateway: pa.Array
+    """Null for a device that sends to hubs."""
 
     @classmethod
     def of_recording(cls, recording: Recording) -> "Network":
         city = recording.city
         ids, districts = pa.array(city.sensor_ids), pa.array(city.district_ids).take(city.district)
-        return cls(recording.kinds, ids, city.kind, districts, city.is_evidence, city.lat, city.lon)
+        gateways = pa.array(map(shown, city.gateway_ids), pa.string()).take(city.gateway)
+        return cls(recording.kinds, ids, city.kind, districts, city.is_evidence, city.lat, city.lon, gateways)
 
     @classmethod
     def of_site(cls, site: Cells, listed: pa.Table) -> "Network":
         """`listed` is what `Client.sensors` gives."""
         names = pa.array([kind.name for kind in site.kinds])
         codes = np.array([kind.code for kind in site.kinds])[pc.index_in(listed["kind"], names).to_numpy()]
-        ids, districts = (listed[name].combine_chunks() for name in ("id", "district"))
+        ids, districts, gateways = (listed[name].combine_chunks() for name in ("id", "district", "gateway"))
         is_evidence = pc.equal(listed["role"], "evidence").to_numpy()
-        position = (listed[name].to_numpy() for name in ("lat", "lon"))
-        return cls(Kinds(tuple(site.kinds)), ids, codes, districts, is_evidence, *position)
+        lat, lon = (listed[name].to_numpy() for name in ("lat", "lon"))
+        return cls(Kinds(tuple(site.kinds)), ids, codes, districts, is_evidence, lat, lon, gateways)
 
     def __len__(self) -> int:
         return len(self.kind)

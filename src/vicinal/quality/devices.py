@@ -101,7 +101,7 @@ class Devices:
                 "sensor_id": network.ids,
                 "kind": network.kind_names(np.arange(len(network))),
                 "district_id": network.district,
-                "last_heard": _nullable(self.last_heard_s).cast(pa.int64()).cast(pa.timestamp("s", "UTC")),
+                "last_heard": _times(self.last_heard_s),
                 "capture": _nullable(heard / np.where(due > 0, due, np.nan)),
                 "drifting": pa.array(drifting, mask=~drifting & (reason != "steady")),
                 "drift_reason": pa.array(reason, pa.string()),
@@ -109,8 +109,17 @@ class Devices:
                 "ratio_change": _nullable(ratio[1]),
                 "difference": _nullable(difference[0]),
                 "difference_change": _nullable(difference[1]),
+                "gateway_id": network.gateway,
+                "gateway_last_heard": _times(self._gateways_last_heard_s()),
             }
         )
+
+    def _gateways_last_heard_s(self) -> Floats:
+        """For each sensor, when any sensor of its gateway was last heard. NaN if it has no gateway."""
+        gateway = self._network.gateway.dictionary_encode().indices.fill_null(-1).to_numpy()
+        latest_s = np.full(gateway.max() + 2, np.nan)
+        np.fmax.at(latest_s, gateway[gateway >= 0], self.last_heard_s[gateway >= 0])
+        return np.asarray(latest_s[gateway])
 
 
 def summary(table: pa.Table) -> Iterator[str]:
@@ -120,6 +129,8 @@ def summary(table: pa.Table) -> Iterator[str]:
         f"Of {table.num_rows:,} sensors, {unheard:,} were not heard this week, "
         f"and {weak:,} more sent under {CAPTURE_MIN:.0%} of their readings."
     )
+    if unknown := table["capture"].null_count:
+        yield f"Of {unknown:,} the capture is not known, as they are new or a node is of an earlier release."
     counts = Counter(table["drift_reason"].to_pylist())
     yield f"{sum(counts[each] for each in DRIFTING):,} have drifted, and {counts['steady']:,} have not."
     for reason, meaning in UNTOLD.items():
@@ -129,3 +140,7 @@ def summary(table: pa.Table) -> Iterator[str]:
 
 def _nullable(values: Floats) -> pa.Array:
     return pa.array(values.astype(np.float64).round(3), from_pandas=True)
+
+
+def _times(times_s: Floats) -> pa.Array:
+    return _nullable(times_s).cast(pa.int64()).cast(pa.timestamp("s", "UTC"))

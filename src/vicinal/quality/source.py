@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from vicinal.client.client import Client
 from vicinal.client.export import confirmed_cells
 from vicinal.core.errors import InputError
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.quality.days import Day, Network, published_days, recorded_days
 from vicinal.quality.devices import Devices
 from vicinal.quality.drift import LOOKED_AT_DAYS
@@ -51,12 +51,17 @@ class Published:
             raise NotPublished("no district has any results yet")
         self.end_s: float = pc.min(newest["window_end"]).as_py().timestamp()
         """Every cell has published up to here, under lists that `site` has."""
+        self.whole_hours_end_s = int(self.end_s) // HOUR_S * HOUR_S
         self.site, self.listed = confirmed_cells(client), client.sensors()
         self.network = Network.of_site(self.site, self.listed)
 
     def days(self, count: int | None) -> Iterator[Day]:
-        start_s = self.end_s - ((count or self.DAYS) - 1) * DAY_S
-        return published_days(self._client, self.site, self.network, start_s, self.end_s)
+        """Without the hour that is not over yet."""
+        return self._days_until(self.whole_hours_end_s, count or self.DAYS)
+
+    def _days_until(self, end_s: float, count: int) -> Iterator[Day]:
+        start_s = end_s - 1 - (count - 1) * DAY_S
+        return published_days(self._client, self.site, self.network, start_s, end_s)
 
     def label_column(self, name: str) -> pa.Array:
         if (heading := column_name(name)) not in self.site.labels:
@@ -71,7 +76,7 @@ class Published:
         return {sensor: value for sensor, value in pairs if value}
 
     def devices(self) -> Devices:
-        devices = Devices(self.network, self.days(LOOKED_AT_DAYS))
+        devices = Devices(self.network, self._days_until(self.end_s, LOOKED_AT_DAYS))
         devices.look_up_windows(self._client, self._client.window(scope="sensor", stat="avg"))
         return devices
 

@@ -188,7 +188,7 @@ class Recording:
 
 
 def find_table(folder: Path, name: str) -> Path | None:
-    suffixes = ["parquet"] * (name in ("readings", "drops")) + ["csv", "csv.gz"]
+    suffixes = (["parquet"] if name in ("readings", "drops") else []) + ["csv", "csv.gz"]
     found = [path for suffix in suffixes if (path := folder / f"{name}.{suffix}").exists()]
     if len(found) > 1:
         raise InputError(

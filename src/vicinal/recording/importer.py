@@ -122,7 +122,8 @@ def import_files(
 
 def _notices(tables: list[SourceFile], conflicts: Conflicts) -> list[str]:
     notices = [
-        f"Readings of {kind} were converted from {unit} to {own}" + ", at 20 °C" * is_by_volume(unit)
+        f"Readings of {kind} were converted from {unit} to {own}"
+        + (", at 20 °C" if is_by_volume(unit) else "")
         for kind, unit, own in sorted({each for table in tables for each in table.converted})
     ]
     notices += (
@@ -147,7 +148,7 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
     kinds = Counter(device for device, _ in found)
     if not kinds:
         raise InputError(
-            "the named columns hold no numbers" + " in the rows that --where takes" * bool(dialect.where)
+            "the named columns hold no numbers" + (" in the rows that --where takes" if dialect.where else "")
         )
     if dialect.position and len(kinds) > 1:
         raise InputError(f"--position places one device, and there are {len(kinds)}; use --positions")
@@ -158,7 +159,9 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
     city = city_of(sensors)
     for _, problem in misspelled(city):
         own = problem.startswith("gateway_id") and not dialect.gateway
-        raise InputError(problem + ". Each device is its own gateway, unless --gateway names a column" * own)
+        raise InputError(
+            problem + (". Each device is its own gateway, unless --gateway names a column" if own else "")
+        )
     return city
 
 

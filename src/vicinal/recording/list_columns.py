@@ -93,10 +93,15 @@ def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibra
             raise InputError(
                 f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
-                + (", or find the districts from the boundaries of --districts" * (column == "district_id"))
+                + (
+                    ", or find the districts from the boundaries of --districts"
+                    if column == "district_id"
+                    else ""
+                )
                 + (
                     ". Devices that send straight to a broker or by HTTP need hubs: see --hubs"
-                    * (column == "gateway_id")
+                    if column == "gateway_id"
+                    else ""
                 )
             )
     chosen |= dict.fromkeys(set(traits.COLUMNS).intersection(map(column_name, form.columns.values())))

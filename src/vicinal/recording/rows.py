@@ -53,7 +53,7 @@ def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_K
     places[ids.indices.to_numpy(), np.searchsorted(codes, city.kind)] = np.arange(len(city))
     columns = list(READING_COLUMNS[: 3 if valued else 2])
     headings = header_of(path, columns).names
-    by_kind = ["kind"] * ("kind" in headings)
+    by_kind = ["kind"] if "kind" in headings else []
     units = unit_column(headings, "value") if valued and "value" in headings else None
     placed = {"unit": units.position} if units and units.sure else {}
     for batch in read_batches(path, columns + by_kind, ["sensor_id", *by_kind], placed):

@@ -97,7 +97,7 @@ def listed_rows(city: City, kinds: Kinds) -> Iterator[tuple[object, ...]]:
     names = [shown(name) or "" for name in city.gateway_ids]
     rows = zip(
         city.sensor_ids,
-        *[map(names.__getitem__, city.gateway.tolist())] * any(names),
+        *([map(names.__getitem__, city.gateway.tolist())] if any(names) else []),
         map(city.district_ids.__getitem__, city.district.tolist()),
         (kinds[code].name for code in city.kind.tolist()),
         city.lat.tolist(),

@@ -185,7 +185,7 @@ class Past:
         chains: dict[tuple[int, int], bytes] = {}
         for cell, (window, summary, detail) in _blocks(replay, excerpt, self._cores):
             awaits = replay.awaits(*(key := (cell, window)))
-            mark = REVISION_TO_LOAD if awaits else MORE_TO_LOAD * (window + 1 in self._windows)
+            mark = REVISION_TO_LOAD if awaits else MORE_TO_LOAD if window + 1 in self._windows else b""
             used = chains.pop(key, b"") + (mark + hashlib.blake2b(summary + detail).digest())[:ID_BYTES]
             if awaits:
                 chains[key] = used

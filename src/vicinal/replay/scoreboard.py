@@ -140,7 +140,8 @@ class Scoreboard:
         for confidence, phase in itertools.product(sorted({key[0] for key in self._sums}), phases):
             sums = np.zeros((_SUMS, *_SHAPE))
             for (at, during), part in self._sums.items():
-                sums += part * (at == confidence and (phase is None or phase in during))
+                if at == confidence and (phase is None or phase in during):
+                    sums += part
             for subset, member in zip(SUBSETS, members, strict=True):
                 chosen = sums[:, member].sum(axis=1)
                 for scope, channel, is_sum in np.argwhere(chosen[:3].sum(axis=0)).tolist():

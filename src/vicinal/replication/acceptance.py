@@ -63,7 +63,7 @@ def refused_step(clock: AgreedClock, at_s: float) -> Step | None:
     now_s = clock.now_s(at_s)
     if now_s is None or not (by_s := clock.refused_s):
         return None
-    to_s = now_s + by_s * clock.witnessed
+    to_s = now_s + (by_s if clock.witnessed else 0.0)
     return Step(to_s, by_s, clock.timeline.suspect_from_s(by_s, to_s))
 
 

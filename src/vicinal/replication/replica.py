@@ -348,7 +348,7 @@ class Replica:
         intake = self.services.intake
         if not waited_s:
             return min(LINGER_S * math.sqrt(intake.cells), LINGER_S_MAX)
-        return LINGER_S * (waited_s < BUSY_LINGER_S and intake.busy())
+        return LINGER_S if waited_s < BUSY_LINGER_S and intake.busy() else 0.0
 
     async def _drained(self) -> None:
         await self.services.intake.drained()

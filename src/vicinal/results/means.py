@@ -27,7 +27,10 @@ their values and errors, each times its windows."""
 def views_of(blocks: Iterable[PeriodMeans | None]) -> set[View]:
     """The views that leave out some of these means. The first view has only what the windows first said."""
     found = list(filter(None, blocks))
-    return {*[View.FIRST] * bool(found), *[View.SCREENED] * any(each.suspect.any() for each in found)}
+    return {
+        *([View.FIRST] if found else []),
+        *([View.SCREENED] if any(each.suspect.any() for each in found) else []),
+    }
 
 
 def plus_means(

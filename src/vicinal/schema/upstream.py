@@ -59,7 +59,7 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     def problems(self, when: str = "within the last hour, ") -> list[str]:
         """What keeps readings that the gateway received from being published."""
         withheld = f"{self.withheld:,} reports are withheld; see its notices, and `vicinal release`"
-        return [withheld] * bool(self.withheld) + [when + each for each in self.dropped]
+        return ([withheld] if self.withheld else []) + [when + each for each in self.dropped]
 
 
 class HubStatus(msgspec.Struct, frozen=True):

@@ -120,7 +120,7 @@ class Dropouts:
             nearby = x[check.neighbours.among(at, others)].max(axis=1) - x[at]
             resting[at] = town <= np.where(known[at] & check.is_sound, FALL, 1)
             resting[at] &= known[at] | (town >= -SLIP)
-            resting[at] &= nearby <= np.fmax(FALL, check.is_sound * STILL_LOUD * fall[at])
+            resting[at] &= nearby <= np.fmax(FALL, STILL_LOUD * fall[at] if check.is_sound else 0.0)
         return np.asarray(resting)
 
     def _resting_unseen(

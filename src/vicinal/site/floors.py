@@ -34,9 +34,8 @@ def may_raise(chain: Chain, cell: str) -> bool:
 
 def awaiting(chain: Chain, claims: Claims) -> dict[str, list[int]]:
     """The cells that may need a floor, each with its replicas' claims. A silent one's is `FOREVER`."""
-    given = {node: claims.get(node, {}) for node in (*chain.newest.pool.lost, *claims)}
     ends = {
-        cell: [given[node].get(cell, 0) if node in given else FOREVER for node in chain.cell(cell).replicas]
+        cell: [claims[node].get(cell, 0) if node in claims else FOREVER for node in chain.cell(cell).replicas]
         for cell in sorted(set[str]().union(*claims.values()).intersection(chain.membership.replicas))
     }
     return {cell: each for cell, each in ends.items() if floor_claimed(each) > chain.rebuilt_before(cell)}

@@ -80,7 +80,9 @@ def _replace_dead(old: Membership, seen: Observation) -> Membership:
         ready = [each for each in new.pool.spares if each in seen.running and each not in busy]
         ready.sort(key=lambda each: each in seen.strained)
         if cells and (spare := next((each for each in ready if zones.get(each) == zones.get(node)), None)):
-            spares = [each for each in new.pool.spares if each != spare] + [node] * (node in new.nodes)
+            spares = [each for each in new.pool.spares if each != spare] + (
+                [node] if node in new.nodes else []
+            )
             new = new.with_targets({cell: substituted(new.target(cell), node, spare) for cell in cells})
             new = new.with_pool(spares=tuple(spares))
     return new

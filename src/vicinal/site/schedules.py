@@ -34,7 +34,7 @@ class Changes(NamedTuple):
         number, kept, calibrations = 0, list[Configuration](), None
         for each in site.configurations:
             at = bisect_left(kept, each.first_window, key=attrgetter("first_window"))
-            added = [each] * (not at or _read_by_gateways(kept[at - 1]) != _read_by_gateways(each))
+            added = [each] if not at or _read_by_gateways(kept[at - 1]) != _read_by_gateways(each) else []
             if list(map(_dated, added)) != list(map(_dated, kept[at:])):
                 number, kept[at:] = max(number, each.number, each.moved_by), added
             if calibrations is not (calibrations := each.parts.get("corrections")):

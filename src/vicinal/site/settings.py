@@ -126,7 +126,9 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
 
     def check_exposure(self, name: str, founders: Sequence[Node], bind: str | None = None) -> None:
         """`init` opens a site whose nodes are all on loopback. That must not follow a node elsewhere."""
-        lines = ["reader_tls = true"] * (not self.reader_tls) + ["public_reads = false"] * self.public_reads
+        lines = ([] if self.reader_tls else ["reader_tls = true"]) + (
+            ["public_reads = false"] if self.public_reads else []
+        )
         hosts = [node.host for node in self.nodes if node.name == name and not is_loopback(node.host)]
         hosts += [bind] if bind and not is_loopback(bind) else []
         if hosts and lines and not self.open_to_all and all(is_loopback(node.host) for node in founders):

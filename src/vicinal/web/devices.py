@@ -21,6 +21,7 @@ from vicinal.api.node import ReadNode
 from vicinal.core.errors import InputError
 from vicinal.core.timing import HOUR_S
 from vicinal.results.capture import CAPTURE_MIN
+from vicinal.results.silence import has_silent_gateway, is_silent
 
 CHILD = "vicinal.quality.for_map"
 SENSORS_MAX = 200_000
@@ -99,14 +100,14 @@ async def devices(node: ReadNode, request: web.Request) -> web.StreamResponse:
 def _lists(table: pa.Table, made_s: float, kind: str, chosen: str | None) -> dict[str, Any]:
     """One kind's. Each list begins with those that most need a visit, or that fell silent last."""
     table = table.filter(pc.field("kind") == kind)
-    table = table.set_column(
-        table.schema.get_field_index("last_heard"), "last_heard", table["last_heard"].cast(pa.int64())
-    )
-    is_silent = pc.field("last_heard").is_null() | (pc.field("last_heard") < int(made_s) - SILENT_S)
+    for name in "last_heard", "gateway_last_heard":
+        table = table.set_column(table.schema.get_field_index(name), name, table[name].cast(pa.int64()))
+    silent, cut_off = is_silent(made_s - SILENT_S), has_silent_gateway(made_s - SILENT_S)
     size = pc.coalesce(pc.abs(pc.ln(table["ratio"])), pc.abs(table["difference"]))
     lists = {
-        "silent": table.filter(is_silent).sort_by([("last_heard", "descending")]),
-        "weak": table.filter(~is_silent & (pc.field("capture") < CAPTURE_MIN)).sort_by("capture"),
+        "silent": table.filter(silent & ~cut_off).sort_by([("last_heard", "descending")]),
+        "cut_off": table.filter(cut_off).sort_by("gateway_id"),
+        "weak": table.filter(~silent & (pc.field("capture") < CAPTURE_MIN)).sort_by("capture"),
         "drifting": table.take(pc.array_sort_indices(size, "descending")).filter(pc.field("drifting")),
     }
     return {

@@ -15,14 +15,13 @@ import time
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache, partial
 from itertools import groupby, pairwise
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vicinal.alerts.history import History, Records, linked, records_in
+from vicinal.alerts.history import History, Records, StoredRecords, linked
 from vicinal.alerts.judging.recent import ABSENT, Recent
 from vicinal.alerts.judging.verdicts import Judge, judge_of, windows_in
 from vicinal.alerts.lifecycle import identity
@@ -253,14 +252,14 @@ class Reviewer:
         if any(time.monotonic() > until_s for _ in self._review(_Run(first, last, newest, newest), newest)):
             return []
         found = (each.correction for each in self.findings if each.correction.now == Verdict.OVER)
-        return [each for each in found if each.first <= last and first <= each.last and self._is_fresh(each)]
+        hazards = (each for each in found if each.first <= last and first <= each.last)
+        records = StoredRecords(self._history)
+        return [each for each in hazards if self._is_fresh(each, records)]
 
-    def _is_fresh(self, hazard: Correction) -> bool:
+    def _is_fresh(self, hazard: Correction, records: Records) -> bool:
         """Whether no correction has said otherwise. A review could not tell which of the two came last."""
         track = self._tracks.get(key := (hazard.rule, hazard.district)) or Track(*key)
-        earlier = linked(
-            key, track.correction_heads, Correction, hazard.first, partial(records_in, self._history)
-        )
+        earlier = linked(key, track.correction_heads, Correction, hazard.first, records)
         with suppress(Unavailable):
             return all(each.now == Verdict.OVER or not each.overlaps(hazard) for each in earlier)
         return False
@@ -353,7 +352,7 @@ class Reviewer:
 
     def _find(self, table: _Table, chosen: list[int], run: _Run, newest: int) -> None:
         judge, first = table.judge, table.first
-        records = cache(partial(records_in, self._history, patient=newest - run.since < self._wait_max))
+        records = StoredRecords(self._history, patient=newest - run.since < self._wait_max)
         for series in chosen:
             terms, district = judge.keys[series]
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)

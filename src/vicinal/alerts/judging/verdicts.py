@@ -144,7 +144,7 @@ class Judge:
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
             summed = np.union1d(self.series_row[chosen], self.sources[:, chosen])
-            hold = max(int(holds[chosen].max()), memory * bool(np.isin(chosen, self.daily).any()))
+            hold = max(int(holds[chosen].max()), memory if np.isin(chosen, self.daily).any() else 0)
             average = Average(summed, len(self.rows), span, self.lag, hold)
             self._averages.append((average, chosen))
         self.hold = int(holds.max(initial=0))
@@ -227,7 +227,9 @@ class Judge:
             hours = None if terms.is_daily else terms.calendar
             if hours and (began_s := hours.began_s(timing.start_s(window))):
                 first = -timing.window_at(-began_s)
-                began[at] = first * (window - first + 1 < windows_in(self.layout, terms.average_s) + self.lag)
+                began[at] = (
+                    first if window - first + 1 < windows_in(self.layout, terms.average_s) + self.lag else 0
+                )
         if not began.any():
             return {}
         began = began.repeat(list(map(len, self.index.places)))

@@ -182,7 +182,10 @@ class OutageWebhookSender:
             self._began_s = min(
                 [self._began_s, *(each.since_s + BACKLOG_S for each in answers if each.since_s)]
             )
-        times_s = context.rebuilt_s(), self._began_s * (backup_s < self._began_s < restore_s + RECENT_S)
+        times_s = (
+            context.rebuilt_s(),
+            self._began_s if backup_s < self._began_s < restore_s + RECENT_S else 0.0,
+        )
         return {f"{RESTORED}.{each:.0f}": each for each in times_s if context.now_s() < each + RECENT_S}
 
     def _owed(self, outages: list[OutageNews], lost_s: dict[str, float]) -> dict[str, str]:
@@ -230,7 +233,9 @@ class OutageWebhookSender:
                 continue
             if key not in due or not await self._left_to_us([key]):
                 return
-            text = "Delayed, and since ended: " * (event == STARTED and bool(news.end)) + news.summary
+            text = news.summary
+            if event == STARTED and news.end:
+                text = f"Delayed, and since ended: {text}"
             head = key, event, context.settings.sender, news.simulated, time
             message = Message(*head, f"{text} {news.link}", news.link, outage=news.outage)
             if not await self._post(message):

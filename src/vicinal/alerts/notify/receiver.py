@@ -36,9 +36,8 @@ class Receiver:
         parts = urlsplit(url)
         self.kind, self.host = kind, parts.hostname or ""
         """Not the whole address, which may hold a secret."""
-        self.id = hashlib.blake2b(
-            f"{'outage ' * for_outages}{kind} {url}".encode(), digest_size=8
-        ).hexdigest()
+        name = f"outage {kind} {url}" if for_outages else f"{kind} {url}"
+        self.id = hashlib.blake2b(name.encode(), digest_size=8).hexdigest()
         self.accepted_s: float | None = None
         self.error: str | None = None
         self.pending = 0

@@ -28,7 +28,7 @@ from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver, is_too_large, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn, is_behind
-from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
+from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, Step, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.settings.rules import CORRECTION, WATCHDOG
 from vicinal.site import paths
@@ -127,6 +127,8 @@ class _Item(NamedTuple):
     """Whether the webhook has accepted an end of this alert, which goes on."""
     restates: bool = False
     """Whether nodes that are lost may have told its end."""
+    end_key: str = ""
+    """That of its alert's ending, if it is the warning or the opening of one that has ended."""
 
     @property
     def lane(self) -> tuple[Key, bool]:
@@ -159,11 +161,11 @@ class _Item(NamedTuple):
         )
 
     def is_told(self, accepted: Container[str]) -> bool:
-        """A warning from a block that was decided late must not follow its opening."""
+        """A warning from a block that was decided late must not follow its opening, nor either the end."""
+        if self.key in accepted or self.end_key in accepted:
+            return True
         is_warning = isinstance(self.record, Alert) and self.event == Event.WARNED
-        return self.key in accepted or (
-            is_warning and self.key.removesuffix(self.event) + Event.OPENED in accepted
-        )
+        return is_warning and self.key.removesuffix(self.event) + Event.OPENED in accepted
 
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
@@ -284,6 +286,7 @@ class WebhookSender:
             item
             for item in items
             if not item.is_told(receipts.keys) and item.may_be_sent(snapshot)
+            if not (item.time_s < receipts.began_s and _may_have_other_key(item, snapshot))
             if not item.replaced or (item.event in ENDINGS and item.replaced in known)
         ]
         present = {item.track for item in owed if not item.is_old}
@@ -352,11 +355,16 @@ class WebhookSender:
         outdated = self._go_back_to(min((each.since_s or math.inf for each in answers), default=math.inf))
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
         cut_off, left = bool(answers) and all(answer == SILENCE for answer in answers), []
-        for item in (item for item in due if item.key not in theirs):
+        due = [item for item in due if item.key not in theirs]
+        hanging = {item.key for item in due if _hangs_on_receipts(item, snapshot, self._receipts.keys)}
+        if cut_off:  # They wait for a peer without limit, and so must hold up no later alert.
+            due = [item for item in due if item.key not in hanging]
+            self._ours_s |= dict.fromkeys(hanging, monotonic_s() + context.intervals.retry_s)
+        for item in due:
             head = snapshot.status.heads.get(item.track[1])
             ends = item.event in (*ENDINGS, RESTORED)
             unconfirmed = ends and not context.is_confirmed(item.track[1], snapshot, answers)
-            unconfirmed |= outdated and item.event == RESTORED
+            unconfirmed |= outdated and (item.event == RESTORED or item.key in hanging)
             unconfirmed |= cut_off and self._awaits_receipts(item, snapshot)
             if unconfirmed or (head and not head.is_checkpoint and is_behind(head, answers)):
                 self._ours_s[item.key] = monotonic_s() + context.intervals.retry_s
@@ -364,19 +372,16 @@ class WebhookSender:
                 self._ours_s[item.key] = monotonic_s() + self._delay_s(item)
             else:
                 left.append(item)
-        self._keep_order([item for item in due if item.key not in theirs])
+        self._keep_order(due)
         return [item for item in left if self._ours_s[item.key] <= monotonic_s()]
 
     def _awaits_receipts(self, item: _Item, snapshot: Snapshot) -> bool:
         """A restated opening pages again, so silent peers get time to say that it has been told.
 
-        So does the opening of an ended alert, if it may have been told only under its restated key.
-        The wait outlasts two windows, for which a node that is cut off still takes its block for the newest.
+        That must outlast two windows, for which a node that is cut off still takes its block for the newest.
         """
         wait_s = self._context.intervals.silence_s * max(1, snapshot.views.timing.window_s / 10)
         patient = monotonic_s() < self._owed_since_s[item.key] + wait_s
-        if item.is_old and item.event in (Event.WARNED, Event.OPENED):
-            return patient and _resumed(item, snapshot) > 0
         return patient and not item.reopens and self._is_restated(item, snapshot)
 
     def _without_early_lists(self, items: list[_Item], owed: list[_Item]) -> list[_Item]:
@@ -462,6 +467,23 @@ def _resumed(item: _Item, snapshot: Snapshot) -> int:
     return resumed if snapshot.views.timing.close_s(resumed) > item.time_s else 0
 
 
+def _may_have_other_key(item: _Item, snapshot: Snapshot) -> bool:
+    """Whether it raised an alert that has ended, and a node may have told it only as restated.
+
+    Its own key would then be new to the webhook, which would hold the alert open for ever. So it is sent only
+    if the receipts go back to its time. Otherwise the ending, which has the whole record, goes alone.
+    """
+    return bool(item.end_key) and _resumed(item, snapshot) > 0
+
+
+def _hangs_on_receipts(item: _Item, snapshot: Snapshot, accepted: Container[str]) -> bool:
+    """Whether its alert began before a gap and has ended, and its opening is not known to have been told."""
+    if not isinstance(alert := item.record, Alert) or alert.is_open:
+        return False
+    first = item._replace(time_s=snapshot.views.timing.close_s(alert.steps[0].known.window))
+    return _resumed(first, snapshot) > 0 and _key_of(alert, alert.opening or alert.steps[0]) not in accepted
+
+
 def _items(snapshot: Snapshot, receipts: Receipts, watchdog_s: int) -> Iterator[_Item]:
     """What ended before the receipts' `since_s` is left out."""
     close_s, since_s = snapshot.views.timing.close_s, receipts.since_s
@@ -473,13 +495,11 @@ def _items(snapshot: Snapshot, receipts: Receipts, watchdog_s: int) -> Iterator[
         whole, turn_s = replace(alert, steps=tuple(step for _, step in steps)), -math.inf
         is_old = not alert.is_open and close_s(alert.steps[-1].window) < receipts.began_s
         for place, step in enumerate(whole.steps):
-            repeats = step.event in (Event.DATA_LOST, Event.DATA_BACK)
-            # Two nodes may differ on whether an alert that was left out has a twin. It still ends once.
-            event = Event.WITHDRAWN if step.event == Event.REPLACED else step.event
-            key = f"{alert.id}.{event}" + (f".{step.number}" if repeats else "")
-            key += f".{step.known.window}" if step.dated else ""
-            turn_s = max(turn_s, time_s := close_s(step.known.window))
-            yield _Item((alert.rule, alert.district), key, step.event, time_s, turn_s, whole, place, is_old)
+            turn_s, key = max(turn_s, time_s := close_s(step.known.window)), _key_of(alert, step)
+            item = _Item((alert.rule, alert.district), key, step.event, time_s, turn_s, whole, place, is_old)
+            if step.event in (Event.WARNED, Event.OPENED) and not alert.is_open:
+                item = item._replace(end_key=_key_of(alert, alert.steps[-1]))
+            yield item
     for link in links:
         if isinstance(record := link.record, Correction) and record.is_news:
             track, time_s = (record.rule, record.district), close_s(link.window)
@@ -487,6 +507,14 @@ def _items(snapshot: Snapshot, receipts: Receipts, watchdog_s: int) -> Iterator[
     if watchdog_s and snapshot.now_s < snapshot.publishing_until_s:
         beat_s = int(snapshot.now_s // watchdog_s * watchdog_s)
         yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s, beat_s)
+
+
+def _key_of(alert: Alert, step: Step) -> str:
+    repeats = step.event in (Event.DATA_LOST, Event.DATA_BACK)
+    # Two nodes may differ on whether an alert that was left out has a twin. It still ends once.
+    event = Event.WITHDRAWN if step.event == Event.REPLACED else step.event
+    key = f"{alert.id}.{event}" + (f".{step.number}" if repeats else "")
+    return key + (f".{step.known.window}" if step.dated else "")
 
 
 def _accepted_ends(accepted: Iterable[str]) -> dict[str, int]:

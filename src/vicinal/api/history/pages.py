@@ -177,7 +177,7 @@ async def check_confirmable(node: ReadNode, query: Query) -> None:
     if since:
         coming = periods_from(node, query.step, query.zone, since_s := timing.start_s(since))
         text = time_text(next(start_s for start_s, _ in coming if start_s >= since_s))
-        other = f", or end by {time_text(timing.start_s(until))}" * (until > first)
+        other = f", or end by {time_text(timing.start_s(until))}" if until > first else ""
         raise Unconfirmed(
             f"until more replicas have caught up, this can begin no earlier than {text}{other}", text
         )

@@ -13,9 +13,9 @@ from vicinal.api.query.quorum import Quorum
 
 AHEAD_S = 0.003
 """A tick comes this long before a round would begin by itself."""
-QUICK_TICK_S, CROWD = 0.007, 4
-"""A tick comes this soon if so many reads have arrived by then. Their readers may be waiting in a loop."""
-TICKS = 20
+CROWD, CROWDED_TICK_S = 16, 0.007
+"""With so many reads in a tick, rounds cost little for each. They stay quick until it has a quarter."""
+TICKS = 40
 """It then listens again, so that readers who wait for each answer before the next read can be noticed."""
 EMPTY_TICKS = 3
 HANDLER_TURNS = 3
@@ -66,28 +66,20 @@ class Poller:
     def _doze(self) -> None:
         if self._tick is None and self._selector.get_map():
             self._loop.remove_reader(self._selector.fileno())
-            self._plan_tick(self._loop.time(), TICKS, EMPTY_TICKS)
+            self._tick = self._loop.call_later(self._tick_s, self._on_tick, TICKS, EMPTY_TICKS, CROWD)
 
-    def _plan_tick(self, last_s: float, left: int, empty_left: int) -> None:
-        self._tick = self._loop.call_at(last_s + QUICK_TICK_S, self._on_tick, left, empty_left, last_s, None)
-
-    def _on_tick(self, left: int, empty_left: int, last_s: float, early: int | None) -> None:
-        """`early` is how many reads a look at `QUICK_TICK_S` found. This is that look if it is None."""
-        found, polled, began_s = early or 0, len(self._selector.get_map()), self._loop.time()
+    def _on_tick(self, left: int, empty_left: int, crowd: int) -> None:
+        found, polled, began_s = 0, len(self._selector.get_map()), self._loop.time()
         try:
-            found += self._poll()
+            found = self._poll()
+            self._flush(HANDLER_TURNS if len(self._selector.get_map()) < polled else 0)
         finally:
-            if early is None and found < CROWD:
-                self._tick = self._loop.call_at(
-                    last_s + self._tick_s, self._on_tick, left, empty_left, last_s, found
-                )
+            if left and (empty_left := EMPTY_TICKS if found else empty_left - 1):
+                tick_s, crowd = (CROWDED_TICK_S, CROWD // 4) if found >= crowd else (self._tick_s, CROWD)
+                self._tick = self._loop.call_at(began_s + tick_s, self._on_tick, left - 1, empty_left, crowd)
             else:
-                self._flush(HANDLER_TURNS if len(self._selector.get_map()) < polled else 0)
-                if left and (empty_left := EMPTY_TICKS if found else empty_left - 1):
-                    self._plan_tick(began_s, left - 1, empty_left)
-                else:
-                    self._tick = None
-                    self._loop.add_reader(self._selector.fileno(), self._poll)
+                self._tick = None
+                self._loop.add_reader(self._selector.fileno(), self._poll)
 
     def _flush(self, turns: int) -> None:
         if turns:

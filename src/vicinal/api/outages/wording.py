@@ -19,12 +19,12 @@ def summary(outage: Outage, district_names: Sequence[str]) -> str:
         minutes = max(round((outage.end - outage.start).total_seconds() / 60), 1)
         what = _counted(devices, "device") if devices else _counted(count, "gateway")
         text = f"The outage of {what} {where} is over. It lasted {minutes:,} min from {began}."
-        return text + " No hub reported." * outage.hubs_silent
+        return text + (" No hub reported." if outage.hubs_silent else "")
     if devices:
         still = sum(each.silent for each in outage.devices)
         text = f"{_counted(still, 'device')} silent {where} since {began}"
         text += f", and {devices - still:,} back." if still < devices else "."
-        return "No hub reports: " * (outage.hubs_silent and still > 0) + text
+        return ("No hub reports: " if outage.hubs_silent and still > 0 else "") + text
     silent = [each for each in outage.gateways if each.end is None]
     connected = sum(each.link == "connected" for each in silent)
     states = {
@@ -40,7 +40,7 @@ def summary(outage: Outage, district_names: Sequence[str]) -> str:
 
 
 def _counted(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'s' * (count != 1)}"
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 def _some(names: Sequence[str]) -> str:

@@ -378,7 +378,7 @@ class Coordinator:
             patience_s += NARROW_PATIENCE_S
         heavy = isinstance(request, Heavy)
         attempts = [partial(put_watching if heavy else put, source) for source in sources]
-        attempts += [partial(await_passed_over)] * (heavy and not optional)
+        attempts += [partial(await_passed_over)] if heavy and not optional else []
         try:
             async with asyncio.timeout(deadline_s), Background() as background:
                 source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)

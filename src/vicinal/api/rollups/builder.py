@@ -183,13 +183,13 @@ async def _wanted(
 
 def _keys(node: ReadNode, spans: Spans, evicted: Mapping[int, Evicted]) -> Iterator[cache.Key]:
     """What to cache. Evicted spans keep only their districts, for a week, so that the disk does not grow."""
-    tables, numbers = ["sensor", *["place"] * bool(node.site.newest.places)], list(spans)
+    tables, numbers = ["sensor", *(["place"] if node.site.newest.places else [])], list(spans)
     sensors = [cell.sensors for cell in node.site.cells_of(node.name)]
     by_sensor = set(numbers[::-1][: _series_spans(node.data_dir, sensors)])
     recent = set(numbers[-USUAL_SPANS["district"] :])
     for span, (_, digest) in spans.items():
         if span in recent or span not in evicted:
-            own = [] if span in evicted else tables + [cache.SERIES] * (span in by_sensor)
+            own = [] if span in evicted else tables + ([cache.SERIES] if span in by_sensor else [])
             yield from (cache.Key(table, span, digest) for table in ("district", *own))
 
 

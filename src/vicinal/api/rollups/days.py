@@ -68,7 +68,7 @@ def tables_of(site: Site) -> tuple[str, ...]:
     """Where a span is about as long as a day, its own tallies serve."""
     window_s = site.settings.timing.window_s
     scopes = tuple(scope for scope in SCOPES if scope != "place" or site.newest.places)
-    return scopes * (2 * SPAN * window_s < DAY_S) + (HOURS,) * (window_s <= HOUR_S)
+    return (scopes if 2 * SPAN * window_s < DAY_S else ()) + ((HOURS,) if window_s <= HOUR_S else ())
 
 
 def days_over(

@@ -205,7 +205,8 @@ def _page(
         if count == most or (len(page) == limit and chosen(item)):
             cursor = base64.urlsafe_b64encode(msgspec.json.encode(last)).decode()
             return page, str(request.rel_url.update_query(cursor=cursor))
-        page += [item] * chosen(item)
+        if chosen(item):
+            page.append(item)
         last = key
     return page, None
 

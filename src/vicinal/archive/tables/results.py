@@ -97,7 +97,9 @@ def table_of(
         "version": values.version.astype(np.int64),
         "suspect": values.suspect,
         "reason": _coded(np.ma.masked_array(values.reason, ~unknown), PERIOD_REASONS),
-        "readings": values.readings.astype(np.int64) * (not index.layout.kinds[values.channel[0]].derived),
+        "readings": np.zeros(size, np.int64)
+        if index.layout.kinds[values.channel[0]].derived
+        else values.readings.astype(np.int64),
         **dict.fromkeys(SUM, pa.nulls(size, pa.float64())),
     }
     for name, total, figure in zip(SUM, sums, average, strict=False):

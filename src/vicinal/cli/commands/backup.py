@@ -24,6 +24,8 @@ def command(
     data = data or Site.open(site).data_dir(node)
     manifest = back_up(Site.open(site, data), node, data, out, link_to, track)
     for cell, saved in manifest.cells.items():
-        evicted = f" Of {saved.evicted_spans:,} evicted spans it has only stubs." * bool(saved.evicted_spans)
+        evicted = (
+            f" Of {saved.evicted_spans:,} evicted spans it has only stubs." if saved.evicted_spans else ""
+        )
         print(f"Cell {cell}: {saved.windows:,} windows.{evicted}")
     print(f"Wrote {out}. It is of use only with the site's folder, so keep a copy of that too.")

@@ -156,7 +156,7 @@ def command(
         print(f"Districts with no boundary: {len(lacking):,}, such as {min(lacking)!r}.")
     for node, url in zip(made.settings.nodes, made.reader_urls(), strict=True):
         zone = f"  zone {pool.zones[node.name]}" if pool.zones else ""
-        spare = "  spare" * (node.name in pool.spares)
+        spare = "  spare" if node.name in pool.spares else ""
         print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}{zone}{spare}")
     for hub in made.settings.hubs:
         print(f"  {hub.name}  devices {authority(hub.host, hub.port)}  other hubs on port {hub.link_port}")

@@ -107,7 +107,7 @@ async def _serve(
     from vicinal.admin.release import choose, release, withheld
 
     name, title = (hub, f"Hub {hub}") if (hub := hub_of(gateway)) else (gateway, f"Gateway {gateway}")
-    (only_list, names, how), prefix = options, f"{name}  " * among_others
+    (only_list, names, how), prefix = options, f"{name}  " if among_others else ""
     if (periods := await withheld(nodes, gateway)) is None:
         if only_list or names or how or (among_others and how is None):
             remedy = "until it is upgraded, give --shift 0 for that"

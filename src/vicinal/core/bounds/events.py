@@ -17,7 +17,7 @@ DERIVED_SLOPE = 3.0
 
 
 def strength(spec: KindSpec) -> float:
-    return STRENGTH * spec.source or LOUD_DB * spec.has_leq
+    return STRENGTH * spec.source or (LOUD_DB if spec.has_leq else 0.0)
 
 
 def has_fronts(spec: KindSpec) -> bool:
@@ -28,7 +28,7 @@ def whole_room(spec: KindSpec, kinds: Kinds = DEFAULT_KINDS) -> Floats:
     """(2,): how far the event can lower and raise a result of which nothing at all is known."""
     if spec.derived:
         return DERIVED_SLOPE * whole_room(kinds[DERIVED_FROM[0]])
-    return np.array([FRONT * spec.source * has_fronts(spec), strength(spec)])
+    return np.array([FRONT * spec.source if has_fronts(spec) else 0.0, strength(spec)])
 
 
 @lru_cache(maxsize=16)

@@ -17,4 +17,4 @@ _YEAR_OR_MONTH = re.compile(rf"{_YEAR}{_MONTH}?")
 def looks_packed(text: str, short_year: bool = True) -> bool:
     """Whether a number can be read as a date. A spreadsheet may have dropped its leading zero."""
     text = text.zfill(len(text) + len(text) % 2)
-    return any(form.fullmatch(text) for form in (_FULL, _YEAR_OR_MONTH, *[_SHORT] * short_year))
+    return any(form.fullmatch(text) for form in (_FULL, _YEAR_OR_MONTH, *([_SHORT] if short_year else [])))

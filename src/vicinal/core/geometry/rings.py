@@ -23,7 +23,7 @@ def cut_at_180(polygon: list[Floats]) -> list[list[Floats]]:
         rings = [ring + np.array([360, 0]) for ring in rings]
     if rings[0][:, 0].max() <= 180:
         return [rings]
-    parts = [[_clipped(ring, side) - (360 * (side > 0), 0) for ring in rings] for side in (-1, 1)]
+    parts = [[_clipped(ring, side) - (360 if side > 0 else 0, 0) for ring in rings] for side in (-1, 1)]
     return [[ring for ring in part if len(ring) >= 3] for part in parts if len(part[0]) >= 3]
 
 

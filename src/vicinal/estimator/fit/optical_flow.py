@@ -38,7 +38,7 @@ def prevailing(drifts: Sequence[Drift]) -> complex:
 
 class OpticalFlow:
     def __init__(self, geometry: Geometry) -> None:
-        xy, self._clarity = geometry.clusters.xy, CLARITY_MIN + SINGLES_MORE * (not geometry.clustered)
+        xy, self._clarity = geometry.clusters.xy, CLARITY_MIN + (0.0 if geometry.clustered else SINGLES_MORE)
         around = geometry.cluster_tree.query(xy, range(1, min(AROUND, len(xy)) + 1))[1]
         apart = xy[around] - xy[around].mean(axis=1, keepdims=True)
         slope = np.linalg.solve(apart.mT @ apart + 0.3 * geometry.cluster_spacing**2 * np.eye(2), apart.mT)

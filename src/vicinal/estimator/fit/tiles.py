@@ -37,7 +37,7 @@ def sample(geometry: Geometry, values: Floats, terms: Ints, random: np.random.Ge
     while len(among):
         cut = _cut(turned, among, -(-len(among) // SIZE))
         parts += [cut[i] for i in random.permutation(len(cut))[: SPARSE if parts else DENSE]]
-        among = random.permutation(among)[: max(len(among) // THINNING, SIZE) * (len(cut) > 1)]
+        among = random.permutation(among)[: (max(len(among) // THINNING, SIZE) if len(cut) > 1 else 0)]
     return [_tile(geometry, part, values, terms) for part in parts]
 
 

@@ -62,7 +62,7 @@ def reach(
     """
     margin, count = members.margin, np.count_nonzero(strangers)
     seen = SIDES * (np.array([[np.fmin.reduce(read)], [np.fmax.reduce(read)]]) - estimate)
-    sound = np.maximum(margin / 3, RELATIVE * estimate * (members.spec.transform == "root"))
+    sound = np.maximum(margin / 3, (RELATIVE if members.spec.transform == "root" else 0.0) * estimate)
     room = (SLACK * np.fmax(np.minimum(seen, margin), sound)[:, None] + error) * strangers
     of_sensors = room * (min(count, UNLIKE) > MISSES * published)
     # A gateway's sensors may all be unlike in one way.

@@ -227,7 +227,8 @@ class MappedParser:
         if stored:
             kinds |= self._add_entries(parsed, sent, paths.history, stored, sensors)
         if not kinds:
-            parsed.unknown += [device] * (device not in parsed.unknown)
+            if device not in parsed.unknown:
+                parsed.unknown.append(device)
         elif before == _progress(parsed):
             parsed.problems.append(
                 f"{device!r} sent a number for none of its kinds ({', '.join(sorted(kinds))}), "

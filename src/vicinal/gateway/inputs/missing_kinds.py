@@ -26,9 +26,8 @@ class Contents(NamedTuple):
     """The names of its other numbers."""
 
     def doubt_of(self, kind: str) -> str:
-        return (
-            f"{self.device!r} sent no {kind}{f' in {self.part!r}' * bool(self.part)}, and nothing reads its"
-        )
+        where = f" in {self.part!r}" if self.part else ""
+        return f"{self.device!r} sent no {kind}{where}, and nothing reads its"
 
     def ends_doubt(self, text: str) -> bool:
         return text.startswith(tuple(map(self.doubt_of, self.found)))

@@ -140,7 +140,7 @@ class Subscriber:
             self._link.events.task_done()
             took_s = time.monotonic() - began_s
             await asyncio.sleep(min(took_s, PAUSE_S) if took_s > HEAVY_S else 0)
-            while self._unacknowledged >= WAITING_MAX + IN_FLIGHT_MAX * self._link.wide:
+            while self._unacknowledged >= WAITING_MAX + (IN_FLIGHT_MAX if self._link.wide else 0):
                 await asyncio.sleep(HEAVY_S)
             if self._link.wide:  # The broker no longer waits for acknowledgements, so it must for the socket.
                 await self._until_room_for(self._newest)

@@ -171,7 +171,7 @@ class Receiver:
         """Says which of its names were not on the list, apart from other gateways' on a `shared` input."""
         return [
             f"{name!r} is not on this gateway's list"
-            + " at the time of its reading" * bool(self._sensors.owner(name))
+            + (" at the time of its reading" if self._sensors.owner(name) else "")
             for name in parsed.unknown
             if self._sensors.still_has(name) or not shared
         ]

@@ -75,7 +75,7 @@ class RetainedCopies:
             return False
         gap_s = now_s - topic.copied_s
         usual = gap_s <= QUICK_S or abs(gap_s / self._gap_s(topic) - 1) <= JITTER
-        topic.copied_s, topic.repeats = now_s, (topic.repeats + 1) * usual
+        topic.copied_s, topic.repeats = now_s, topic.repeats + 1 if usual else 0
         return topic.repeats < REPEATS_MIN
 
     def _gap_s(self, topic: _Topic) -> float:

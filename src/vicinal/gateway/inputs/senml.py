@@ -77,7 +77,8 @@ def _parse(message: Message, sensors: Sensors, meanings: "_Meanings") -> Parsed:
         name, whole = f"{bases['bn']}{record.get('n', '')}", bases | record
         if "bv" in bases and record.keys() <= _LABELS - _VALUES | {"ut"}:
             if record.keys() <= _BASES:
-                only_bases += [(name, whole)] * ("bv" in record and sensors.owner(name) is not None)
+                if "bv" in record and sensors.owner(name) is not None:
+                    only_bases.append((name, whole))
             else:
                 record["v"] = whole["v"] = 0  # RFC 8428, 4.5.4
         try:
@@ -187,7 +188,7 @@ def _time_s(record: dict[str, Any]) -> float:
 
 
 def _stamp_s(record: dict[str, Any], message: Message) -> float:
-    return (time_s := _time_s(record)) + message.received_s * (time_s < RELATIVE_S)
+    return (time_s := _time_s(record)) + (message.received_s if time_s < RELATIVE_S else 0.0)
 
 
 def _check_understood(record: dict[str, Any]) -> None:

@@ -246,7 +246,7 @@ class StatedUnits:
             return _Claim.NAMED, distance + 2
         if unit.is_system:
             # Any unit that is spelled out goes before it, and one beside the value before one in a setting.
-            return _Claim.SYSTEM, 4 * distance + 2 * apart - bool(unit.subject)
+            return _Claim.SYSTEM, 4 * distance + (2 if apart else 0) - bool(unit.subject)
         if whose is _Whose.OWN:
             return _Claim.NAMED, distance
         if not fitting and self._is_anothers(unit, apart, beside):
@@ -308,7 +308,7 @@ class StatedUnits:
         """A short name, such as `temp` or `pm`, stands for a field unless it is another's whole name."""
         if subject in own or ("".join(own).endswith(subject) and subject.endswith(own[-1])):
             return True
-        begins = re.compile(re.escape(subject) + r"(?!\d)" * subject[-1].isdigit()).match
+        begins = re.compile(re.escape(subject) + (r"(?!\d)" if subject[-1].isdigit() else "")).match
         is_whole = headings.is_quantity(subject) and not headings.stands_for(kind.name, subject)
         return not (is_whole or subject in self._fields) and (bool(begins(kind.name) or begins(own[-1])))
 

@@ -421,7 +421,8 @@ class Spool:
                     answer = self.unsaved.answer_to(offset)
                     entries.append(Entry(record.window, record.report, *answer, record.origin, offset))
             for entry in entries:
-                by_window[entry.window] += [entry] * self.trusts(entry.origin)
+                if self.trusts(entry.origin):
+                    by_window[entry.window].append(entry)
             for window, own in sorted(by_window.items()):
                 if own and not any(entry.settled_s for entry in own):
                     yield window, own

@@ -44,7 +44,8 @@ class DialPace:
 
     def failed(self, replica: int, now_s: float, took_s: float, patience_s: float, cut_off: bool) -> None:
         """A gateway that is `cut_off` from all replicas tries a second at once, and then pauses for all."""
-        for each in [replica, _ANY][: (1 + cut_off) * (took_s >= SHED_S)]:
+        paused = [replica, _ANY] if cut_off else [replica]
+        for each in paused if took_s >= SHED_S else ():
             self._shed[each] = count = min(self._shed[each] + 1, PATIENCES_MAX)
             patiences = min(2**count // 4 if each == _ANY else 2**count, PATIENCES_MAX)
             pause_s = patiences * patience_s * (0.5 + self._chance())

@@ -304,7 +304,7 @@ class Link:
             if to != replica and now_s - self._dialled_s[to] < limit_s:
                 return True
         return any(
-            now_s - began_s < (patience_s if to == replica else connection.new * patience_s / 2)
+            now_s - began_s < (patience_s if to == replica else patience_s / 2 if connection.new else 0.0)
             for connection, (to, began_s) in self._requests.items()
         )
 

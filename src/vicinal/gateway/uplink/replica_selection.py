@@ -96,7 +96,9 @@ class Router:
         ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), HEDGE_S_MAX)
         own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
         return max(
-            own_s, min(self.patience_s, HEDGE_S_MAX), crowded * min(2 * self.patience_s, CROWDED_S_MAX)
+            own_s,
+            min(self.patience_s, HEDGE_S_MAX),
+            min(2 * self.patience_s, CROWDED_S_MAX) if crowded else 0.0,
         )
 
     def datagram_hedge_s(self) -> float:

@@ -141,8 +141,13 @@ class Uplink:
         self._probing.discard((replica, via))
 
     async def run(self) -> None:
-        """Gets the clock verified, then drains the backlog, for ever."""
+        """Gets the clock verified, then drains the backlog, for ever.
+
+        It calls at once even with a verified clock, as nodes wait only for gateways that they know are back.
+        """
         core, failures = self._core, 0
+        if core.clock_check.verified and not self._held():
+            self._tasks.spawn(self._race([], Need.RETRY))
         while True:
             self._wake.clear()
             if core.clock_check.verified and core.spool.backlog() <= len(self._live):

@@ -84,7 +84,7 @@ class FairQueue:
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""
         idle = sender not in self._waiting and sender not in self._stalled
-        return self._kept < KEPT_BYTES_MAX + KEPT_BYTES_SPARE * idle
+        return self._kept < KEPT_BYTES_MAX + (KEPT_BYTES_SPARE if idle else 0)
 
     def may_wait(self) -> bool:
         """Whether one more piece can stall by choice, and hold up no other."""

@@ -58,7 +58,7 @@ class MeanDating:
             for sensor, code, traits in zip(roster.sensors, roster.kinds, given, strict=True):
                 own, stated = (
                     runs[f"{sensor}/{term.kinds[code].name}"],
-                    Traits(traits.period_s * bool(traits.reading_type), traits.reading_type),
+                    Traits(traits.period_s if traits.reading_type else 0, traits.reading_type),
                 )
                 if not own or own[-1].traits != stated:
                     own.append(_Run(timing.start_s(term.first_window) if own else -math.inf, stated))
@@ -76,7 +76,8 @@ class MeanDating:
             runs, [*(run.start_s for run in runs[1:]), math.inf], strict=True
         ):
             if not traits.period_s:
-                whole += [Place(stamp_s)] * (start_s <= stamp_s < end_s)
+                if start_s <= stamp_s < end_s:
+                    whole.append(Place(stamp_s))
                 continue
             until_s = float(period_ends_s(np.array(traits.packed()), np.array(stamp_s)))
             from_s, place = until_s - traits.period_s, Place(until_s - self._period_s, traits.period_s)

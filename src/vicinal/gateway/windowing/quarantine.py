@@ -84,7 +84,7 @@ class Quarantine:
         ]
         takers = [each for each in doubted if self._may_be_late(each, piece, now_s)]
         shown = present.basis.since_s - EARLY_S <= last_s and first_s <= now_s + EARLY_S
-        rivals = [each.basis for each in takers] + [present.basis] * (shown and not believed)
+        rivals = [each.basis for each in takers] + ([present.basis] if shown and not believed else [])
         contested = not all(_is_unset(rivals[0], each) for each in rivals) or (
             shown
             and any(

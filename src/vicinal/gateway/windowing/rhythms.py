@@ -48,7 +48,7 @@ class Rhythms:
     def before_close(self, buffer: ReadingBuffer, window: int) -> None:
         if buffer is not self._buffer:
             self._buffer, buffer.arrivals.inherited_end = buffer, window + self._left
-            buffer.arrivals.overdue_s = self._saved.since_s * self._saved.overdue
+            buffer.arrivals.overdue_s = self._saved.since_s if self._saved.overdue else 0
             self.teach(buffer)
 
     def after_close(self, buffer: ReadingBuffer, window: int) -> None:

@@ -169,7 +169,8 @@ class Feeder:
                 self._send(gateway, names[part], time_s, own[part])
         now_s = time.time()
         self.fed.datagrams += len(gateways)
-        self.fed.overdue += len(gateways) * (now_s > self.timing.close_s(self.timing.window_at(time_s)))
+        if now_s > self.timing.close_s(self.timing.window_at(time_s)):
+            self.fed.overdue += len(gateways)
         self.fed.lag_s_max = max(self.fed.lag_s_max, now_s - due_s)
 
 

@@ -32,10 +32,9 @@ class Poster:
         own, certificate = inputs.all_of(PostSettings)[source], inputs.http and inputs.http.cert_file
         self._token = (read_secret(own.token_file) if own.token_file else own.token).strip()
         self._tls = _trusting(certificate) if certificate else None
+        scheme = "https" if certificate else "http"
         self._urls = [
-            f"http{'s' * bool(certificate)}://{authority(hub.host, hub.port)}/v1/readings/{source}".rstrip(
-                "/"
-            )
+            f"{scheme}://{authority(hub.host, hub.port)}/v1/readings/{source}".rstrip("/")
             for hub in read_settings(site_path).hubs
         ]
         self._failed_s = dict.fromkeys(self._urls, 0.0)

@@ -1,7 +1,10 @@
-"""Runs each cell's `Archiver`. One child does all their work on the stores, at the lowest priority."""
+"""Runs each cell's `Archiver`. Two children do all their work on the stores.
+
+One has the lowest priority, and on busy cores its queue can be minutes long. So the few jobs that late data
+waits for go to the other, which runs only while there are any.
+"""
 
 import asyncio
-import logging
 import math
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
@@ -19,6 +22,7 @@ from vicinal.core.errors import InputError, Unavailable, VicinalError
 from vicinal.core.settings.archive_settings import Address
 from vicinal.core.settings.rules import SPAN_S_MAX
 from vicinal.core.timing import DAY_S, SPAN
+from vicinal.node.archiving.lane import Lane
 from vicinal.node.archiving.stores import LEVEL, Stores, StoreWatch
 from vicinal.node.cluster.context import NodeContext
 from vicinal.node.messages.worker import WARM_WINDOWS
@@ -31,10 +35,9 @@ from vicinal.site import paths
 from vicinal.storage import space
 from vicinal.storage.store import SqliteStore
 
-log = logging.getLogger(__name__)
-NICENESS = 19
-IDLE_S = 30.0
-"""After this long without a job, the child starts afresh, to give its memory back."""
+NICENESS, PROMPT_NICENESS = 19, 10
+PROMPT = ("spans_ahead", "values")
+"""The jobs that late data waits for: a boot's look at the archive, and the fetching of evicted blocks."""
 NOTICE_S, LOOK_S = 2.0, 15.0
 """The stores are looked at this soon after a change or a failure, and otherwise this often."""
 NEW_S = 7 * DAY_S
@@ -50,19 +53,20 @@ _THRIFTY = {
 Call = Callable[..., Coroutine[Any, Any, Any]]
 
 
-def archiver_process(site_path: Path, node: str, data_dir: Path) -> JobProcess:
+def archiver_process(site_path: Path, node: str, data_dir: Path, niceness: int = NICENESS) -> JobProcess:
     return JobProcess(
-        "vicinal.node.archiving.main", [str(site_path), node, str(data_dir)], NICENESS, _THRIFTY
+        "vicinal.node.archiving.main", [str(site_path), node, str(data_dir)], niceness, _THRIFTY
     )
 
 
 class Archiving:
     def __init__(self, node: NodeContext, retention: Retention) -> None:
         self._node, self._site, self._retention = node, node.site, retention
-        self._child = archiver_process(node.site.path, node.name, node.data_dir)
-        self._turn = asyncio.Lock()
-        self._used_s = math.inf
-        self._watch = StoreWatch(node.site, retention, self._call)
+        self._slow, self._prompt = (
+            Lane(archiver_process(node.site.path, node.name, node.data_dir, niceness))
+            for niceness in (NICENESS, PROMPT_NICENESS)
+        )
+        self._watch = StoreWatch(node.site, retention, self._probe)
         self._replicas: dict[str, Replica] = {}
         self._archivers: dict[str, Archiver] = {}
         self._take_ups: dict[str, TakeUp] = {}
@@ -75,10 +79,8 @@ class Archiving:
         """By cell and store: how many retractions it has been told of since the node's start."""
 
     async def run(self) -> None:
-        try:
-            await together(self._keep_watch(), self._give_memory_back())
-        finally:
-            await self._child.stop()
+        lanes = (lane.run(lambda: bool(self._watch.stores)) for lane in (self._slow, self._prompt))
+        await together(self._keep_watch(), *lanes)
 
     async def tend(
         self, store: SqliteStore, replica: Replica, confirm: Callable[[list[Claim]], Awaitable[list[bool]]]
@@ -87,7 +89,7 @@ class Archiving:
         cell, site, watch = replica.config.cell, self._site, self._watch
 
         async def call(job: str, *arguments: object) -> Any:
-            return await self._do(stores, cell, job, *arguments)
+            return await self._do(stores, cell, archiver, job, *arguments)
 
         def horizons() -> Horizons | None:
             """None too from when another table is in force until its stores have been looked at."""
@@ -246,31 +248,20 @@ class Archiving:
                 looked_s = monotonic_s()
                 took_s = min(looked_s - began_s, LOOK_S / 2)
 
-    async def _give_memory_back(self) -> None:
-        while True:
-            await asyncio.sleep(IDLE_S)
-            async with self._turn:
-                if monotonic_s() - self._used_s > IDLE_S or not self._watch.stores:
-                    self._used_s = math.inf
-                    await self._child.stop()
-
-    async def _do(self, stores: Stores | None, cell: str, job: str, *arguments: object) -> Any:
-        retractions = len(retractions_of(self._site))
-        try:
-            result = await self._call("do", stores, cell, job, *arguments)
-        finally:
-            self._used_s = monotonic_s()
+    async def _do(
+        self, stores: Stores | None, cell: str, archiver: Archiver, job: str, *arguments: object
+    ) -> Any:
+        retractions, lane = len(retractions_of(self._site)), self._prompt if job in PROMPT else self._slow
+        result = await lane.call("do", stores, cell, job, *arguments, can_wait=archiver.can_wait)
         if stores and job in MARKING:
             self._marked |= {(cell, store): retractions for store in stores.used_by(job)}
         return result
 
-    async def _call(self, *job: object) -> Any:
-        async with self._turn:
-            try:
-                return await self._child.call(*job)
-            except RuntimeError as bug:  # It must not stop the publishing.
-                log.error("the archiver failed: %s", bug)
-                raise Unavailable("the archiver failed; see the node's log") from bug
+    async def _probe(self, *job: object) -> Any:
+        """No archiver runs before the first look at the stores, so late data waits for that one."""
+        if self._watch.stores:
+            return await self._slow.call(*job, is_work=False)
+        return await self._prompt.call(*job)
 
     def _note_expired(self) -> None:
         pointers = (pair for each in self._replicas.values() for pair in each.state.store.pointers.items())

@@ -71,4 +71,4 @@ def healing_warnings(membership: Membership, detector: FailureDetector) -> list[
         for name in membership.pool.out
         if name in membership.nodes
     ]
-    return [exposed] * bool(crowded) + awaited + given_up
+    return ([exposed] if crowded else []) + awaited + given_up

@@ -326,7 +326,8 @@ class StartRead:
         ]
         for moment_s in (0.0, *(each.first_s for each in peers)):
             disks = [each.state.standing.disk for each in peers if each.first_s <= moment_s < each.asked_s]
-            disks += [own.disk] * (self._name in quorum.nodes)
+            if self._name in quorum.nodes:
+                disks.append(own.disk)
             if len(disks) >= quorum.readers and sum(disk in sound for disk in disks) >= quorum.sound_readers:
                 return True
         return False

@@ -99,7 +99,7 @@ class Receipts:
         return Receipt(
             clock.now_s(at_s) or 0.0,
             [],
-            retry_after_s=CROWDED_RETRY_S * self._crowded(),
+            retry_after_s=CROWDED_RETRY_S if self._crowded() else 0.0,
             plan=newest.number,
             patience_s=(patient_s := patience_s(newest, self._node.name)),
             hedge_s=self._hedge_s(patient_s),

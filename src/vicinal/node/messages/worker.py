@@ -52,6 +52,8 @@ class Build(Message, frozen=True, tag="Build"):
     """Since the window's close."""
     review_s: float = math.inf
     """For how long it may look for corrections that the block should announce."""
+    estimate_s: float = math.inf
+    """If the estimates prove to take longer, it gives them up, as if it were `overloaded`."""
 
 
 class Estimate(Message, frozen=True, tag="Estimate"):
@@ -63,6 +65,8 @@ class Estimate(Message, frozen=True, tag="Estimate"):
 class Built(Message, frozen=True, tag="Built"):
     summary: bytes
     detail: bytes
+    gave_up: bool = False
+    """Whether it lacks its estimates because of `Build.estimate_s`."""
 
 
 class Absorb(Message, frozen=True, tag="Absorb"):

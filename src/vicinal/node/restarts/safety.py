@@ -119,4 +119,4 @@ def _lack(ours: Fitness, theirs: Fitness, cell: str | None) -> str:
     if (replica := theirs.cells.get(cell)) is None:
         return "is starting"
     behind = replica.newest_window < ours.cells[cell].newest_window - BEHIND_WINDOWS_MAX
-    return replica.lack or "has yet to catch up" * behind
+    return replica.lack or ("has yet to catch up" if behind else "")

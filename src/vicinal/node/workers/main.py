@@ -112,12 +112,13 @@ class CellState:
                 publisher.site_level = self._site.level
                 reports, relayed = self._remapper.reports(reports, publisher.configuration)
                 halo, _ = in_range(halo, publisher.layout)
-                built = publisher.build(
-                    window, previous, reports, halo, overloaded=overloaded, relayed=relayed
-                )
+                with publisher.estimator.time_limit(job.estimate_s):
+                    built = publisher.build(
+                        window, previous, reports, halo, overloaded=overloaded, relayed=relayed
+                    )
                 self._remapper.note_unjoined(publisher.unjoined, window)
                 publisher.unjoined.clear()
-                return jobs.Built(*built)
+                return jobs.Built(*built, publisher.estimator.gave_up)
             case jobs.Estimate(previous):
                 own = self._publishers.for_revision(codec.decode_configuration(previous[0]))
                 return jobs.Built(*self._publishers.with_model(own).estimated(previous))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import zlib
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, suppress
@@ -27,7 +28,10 @@ STANDBY_LATER_S = 5.0
 WARM_WAIT_S, WARM_BY_S = 3.0, 6.0
 """How long a window waits for the model to load, and how long after its close a live one does at most."""
 REVIEW_S, REVIEW_BY_S = 1.0, 7.0
-"""How long a job may look for corrections. A build may go on until this long after its window's close."""
+"""How long a job may look for corrections. A live build may go on until this long after its window's close.
+That of a missed window may use the calm before the next close, since its hazards would else wait for that."""
+GIVE_UP_S = 11.0
+"""After a close. A live build that turns out slower than the last one drops estimates that would be later."""
 HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
@@ -104,14 +108,15 @@ class WorkerBuilder:
             built: jobs.Built = await self.do(job, Urgency.BACKLOG)
             return built.summary, built.detail
         gatherer, live = self._replica.gatherer, window in self._replica.scheduler.live
+        age_s = gatherer.age_s(window) if live else 0.0
         with suppress(TimeoutError):
-            async with asyncio.timeout(min(WARM_WAIT_S, WARM_BY_S - live * gatherer.age_s(window))):
+            async with asyncio.timeout(min(WARM_WAIT_S, WARM_BY_S - age_s)):
                 await self._warm.wait()
         if not (live or self._warm.is_set()):
             raise Unavailable("the publishing worker is loading its model")
         # Of the cells that are ready together, the quickest go first.
         urgency = Urgency.LIVE if live else Urgency.MISSED
-        async with self._worker.queue.turn(urgency, jobs.Built, later_s=live * self._build_s):
+        async with self._worker.queue.turn(urgency, jobs.Built, later_s=self._build_s if live else 0.0):
             if await self._replica.state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
             late = live and gatherer.age_s(window) + self._build_s > gatherer.estimates_by_s(window)
@@ -120,14 +125,17 @@ class WorkerBuilder:
             if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
             halo, age_s = self._halo_of(window), gatherer.age_s(window)
-            review_s = max(REVIEW_S, REVIEW_BY_S - age_s)
+            spare_s = REVIEW_BY_S - age_s if live else min(self._replica.scheduler.calm_s(), HUNG_S)
+            review_s = max(REVIEW_S, spare_s)
+            limit_s = max(GIVE_UP_S, gatherer.estimates_by_s(window)) - age_s if live else math.inf
             job = jobs.Build(
-                window, None, reports, halo, overloaded, self.heartbeats, not live, age_s, review_s
+                window, None, reports, halo, overloaded, self.heartbeats, not live, age_s, review_s, limit_s
             )
             built = await self._call(job)
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
         unhindered = self._replica.scheduler.live.get(window) and gatherer.taking_s() > gatherer.age_s(window)
-        if late and unhindered:  # Or else a break, or a refusal to vote, made it late.
+        # Or else a break, or a refusal to vote, made it late.
+        if (late or built.gave_up) and unhindered:
             self._overloaded_s = began_s
         return built.summary, built.detail
 

@@ -56,7 +56,7 @@ def _line(score: Score) -> str:
         score.kind,
         score.stat,
         f"{score.estimates:,}",
-        "!" * falls_short(score) + show(score.coverage, ".1%"),
+        ("!" if falls_short(score) else "") + show(score.coverage, ".1%"),
         *(show(value, ".4g") for value in (score.interval_score, score.width, score.mae)),
         show(score.unknown_share, ".1%"),
         f"{score.no_truth:,}",

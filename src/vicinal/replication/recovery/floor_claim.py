@@ -3,7 +3,7 @@
 A replica that has lost its disk *claims* the windows before its voting floor, since its old disk may have
 voted on them. If all claim some, a value that readers have seen may be on no disk. So the
 claimants do not count as caught up until the chain gives those windows a serial floor, as after a rebuild,
-and every replica has that. See `vicinal.site.floors`.
+and every replica has that. See `vicinal.site.floors`. A seat whose disk was given up is claimed by its heir.
 
 Until then no majority can vote on such a window, so no two replicas ever propose for it under different
 floors. `verification/model/floors.pml` checks that.
@@ -50,9 +50,7 @@ class FloorClaim:
 
     def own(self) -> int:
         """The end of the windows that it claims: zero if it has lost none, `FOREVER` until it can tell."""
-        if self._losses.blank_s is None or self._config.node in self._config.heirs:
-            return 0
-        if not self._services.raises_floors():
+        if self._losses.blank_s is None or not self._services.raises_floors():
             return 0
         if self._own == FOREVER and (lost := self._has_lost()) is not None:
             self._own = self._pin_floor() if lost else 0
@@ -74,12 +72,14 @@ class FloorClaim:
         hello = Hello(config.node, config.process)
         async with asyncio.timeout(ASK_S):
             said = [await self._peers.ask(peer, hello, Heartbeat) for peer in config.donors[1]]
-        claims = [own, *(each.lost_before for each in said), *[0] * (len(config.peers) - len(said))]
+        claims = [own, *(each.lost_before for each in said), *[FOREVER] * (len(config.peers) - len(said))]
         return floor_claimed(claims) <= floored and all(each.rebuilt_before >= floored for each in said)
 
     def _has_lost(self) -> bool | None:
         """Whether the cell had run before this disk was empty or restored. None until that is known."""
         config = self._config
+        if config.node in config.heirs:
+            return self._inherits_loss()
         if (restored_s := self._services.restored_s()) is None:
             return None
         if restored_s > config.timing.start_s(config.first_window):
@@ -87,6 +87,13 @@ class FloorClaim:
         if config.reassigned:  # Its new replicas begin with nothing, and have lost nothing.
             return False
         return self._losses.follows_history()
+
+    def _inherits_loss(self) -> bool | None:
+        """An heir has lost nothing itself, but cannot vouch for a cell whose other replicas all claim."""
+        heard = self._peers.heard()
+        if self._config.predecessor or not all(each.lost_before for each in heard.values()):
+            return False
+        return True if heard.keys() >= set(self._config.donors[1]) else None
 
     def _pin_floor(self) -> int:
         """A voting floor that a wrong clock has put in the future is yet to come down."""

@@ -150,12 +150,14 @@ class LossFinder:
 
     def follows_history(self) -> bool | None:
         """Whether some replica has a window from before this one was blank. None until it can tell."""
+        since_s, close_s = self.next_blank_s(), self._config.timing.close_s
+        if since_s is not None and since_s <= close_s(self._config.first_window):
+            return False  # The cell had yet to begin, so no silent peer can have one.
         if not self._heard.issuperset(self._config.donors[1]):
             return None
         if self._oldest == FOREVER:
             return False
-        since_s = self.next_blank_s()
-        return None if since_s is None else self._config.timing.close_s(self._oldest) < since_s
+        return None if since_s is None else close_s(self._oldest) < since_s
 
     def take(self) -> list[str]:
         """Once for each loss, the replicas of which a majority have lost what they held."""

@@ -144,7 +144,9 @@ class Backfill:
         return min(intake.cells, RUSH_PAUSE_S) if self._scheduler.rush() and not needed else 0.0
 
     def _pause_s(self) -> float:
-        return min(PRESSED_S_A_CELL * self._intake.cells, PRESSED_PAUSE_S_MAX) * self._gatherer.pressed()
+        if not self._gatherer.pressed():
+            return 0.0
+        return min(PRESSED_S_A_CELL * self._intake.cells, PRESSED_PAUSE_S_MAX)
 
     async def run(self) -> None:
         while True:
@@ -239,7 +241,7 @@ class Backfill:
             if streaming and window < fresh:
                 return STREAMING_S
             gather_s = GATHER_S * (cells if backlog else math.sqrt(cells))
-            return gather_s + turn_s + pause_s * (window not in self._gaps)
+            return gather_s + turn_s + (pause_s if window not in self._gaps else 0.0)
 
         now_s = monotonic_s()
         self._failed = {

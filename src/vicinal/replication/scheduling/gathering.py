@@ -249,7 +249,7 @@ class Gatherer:
         if window in self.arrivals.concluded or (live and window != self._cut_short):
             return False
         expected = len(self.arrivals.expected & self._intake.gateways(window)[0])
-        return expected - reports > max(LACKING_SHARE * expected * (not live), LACKING_MIN)
+        return expected - reports > max(0.0 if live else LACKING_SHARE * expected, LACKING_MIN)
 
     def redelivered(self, missed: Collection[int], present: int) -> Collection[int]:
         """Those of these missed windows that need wait no longer for the gateways' backlog."""
@@ -342,7 +342,7 @@ class Gatherer:
     def _limit_s(self, window: int) -> float:
         """The age at which time runs out. If a break took nearly all of it, gateways may still reconnect."""
         if (reconnected_s := self.age_s(window) - self.taking_s() + RECONNECT_S) > RECONNECT_UNTIL_S:
-            return min(reconnected_s + SEARCH_S * (not self.pressed()), LIVE_S + RECONNECT_S + SEARCH_S)
+            return min(reconnected_s + (0.0 if self.pressed() else SEARCH_S), LIVE_S + RECONNECT_S + SEARCH_S)
         return PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
 
     def _lull_s(self, window: int) -> float:
@@ -358,18 +358,17 @@ class Gatherer:
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
         failing_over = bool(stranded) or (len(self._healthy()) > 2 and self.arrivals.lacks_few(window))
         due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
-        many = BLOCKED_SHARE * len(self.arrivals.expected)
-        if len(missing) > many and (
+        if len(missing) > BLOCKED_SHARE * len(self.arrivals.expected) and (
             hedge_s := max([self._intake.hedge_s(), *(peer.hedge_s for peer in heard)])
         ):
             due_s = max(due_s, hedge_s + HEDGE_ARRIVES_S)
         # Those that are on HTTPS hedge later than the rest, and then no longer stand out.
-        if sum(stranded.values()) > many:
+        if stranded:
             told_s = max(self._hedges_s.get(name, 0.0) for name in stranded)
             due_s = max(due_s, min(self._intake.patience_s() + FAILOVER_S, RECONNECT_S), told_s + FAILOVER_S)
         if any(peer.slow for peer in heard) or self._settling(window):
             due_s = max(due_s, SLOW_PEER_S)
-        return due_s + CUT_OFF_S * self._intake.neighbour_cut_off()
+        return due_s + (CUT_OFF_S if self._intake.neighbour_cut_off() else 0.0)
 
     def _stranded(self, window: int) -> dict[str, int]:
         """How many of the missing gateways last came through each replica that is in trouble, if any.

@@ -209,7 +209,11 @@ class LiveScheduler:
     async def _follow_earlier(self, window: int, until_s: float) -> None:
         """Waits for the live windows before this one to be decided."""
         for earlier in sorted(each for each in self.live if each < window):
-            turn_s = min(TURN_S, TAKE_OVER_S - self._gatherer.age_s(window)) * self._is_decidable(earlier)
+            turn_s = (
+                min(TURN_S, TAKE_OVER_S - self._gatherer.age_s(window))
+                if self._is_decidable(earlier)
+                else 0.0
+            )
             end_s = max(until_s, monotonic_s() + turn_s)
             while earlier in self.live and not await self._state.serial(earlier):
                 if monotonic_s() >= end_s:

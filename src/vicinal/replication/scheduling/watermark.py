@@ -194,7 +194,7 @@ class Arrivals:
             slow_s = float(links_s[missing.mask()[: len(links_s)]].max(initial=0.0))
             usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
-        grace_s += FAILOVER_S * failing_over + (HUB_FAILOVER_S if self._has_groups else 0.0)
+        grace_s += (FAILOVER_S if failing_over else 0.0) + (HUB_FAILOVER_S if self._has_groups else 0.0)
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
     def _slowest_links(self) -> Floats:

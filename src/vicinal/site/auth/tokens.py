@@ -158,7 +158,7 @@ class Access:
             {g.name for g in ended if g.proof in serials and g.revoked == revoked and g.role is Role.NODE}
         )
         which = f"{'a revoked' if revoked else 'an old'} certificate of {', '.join(names)}"
-        return [f"on an empty disk this node would trust {which}; renew its bundle"] * bool(names)
+        return [f"on an empty disk this node would trust {which}; renew its bundle"] if names else []
 
     def warnings(self) -> list[str]:
         """Warns of each credential that is about to end, and of a bundle that names a replaced node's."""

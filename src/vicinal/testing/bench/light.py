@@ -172,7 +172,8 @@ class _Fleet:
         gc.collect()
         gc.freeze()
         self.fed.datagrams += len(sends)
-        self.fed.overdue += len(sends) * (number >= 0 and time.time() > close_s)
+        if number >= 0 and time.time() > close_s:
+            self.fed.overdue += len(sends)
         if story.reconnect_s and story.timing.window_at(story.reconnect_s) == window:
             await wait_until(story.reconnect_s)
             for gateway, _ in self._running.values():

@@ -47,6 +47,8 @@ class Trial:
     sensors_per_gateway: int = SENSORS_PER_GATEWAY
     flap: float = 0.0
     aged: bool = False
+    storm: bool = False
+    """Whether every gateway loses its connections, whatever the fault."""
     transport: Transport = Transport.AUTO
 
 
@@ -126,7 +128,8 @@ def run(
 
     Runs that are given the same folder of `tapes` record a city's reports only once.
     """
-    if trial.fault == Fault.RECONNECT or trial.flap:  # Only light gateways can be told to do those.
+    storm = trial.storm or trial.fault == Fault.RECONNECT
+    if storm or trial.flap:  # Only light gateways can be told to do those.
         trial = replace(trial, light=True)
     prepare(
         folder,
@@ -141,7 +144,7 @@ def run(
         loss=trial.loss,
         stall=trial.fault == Fault.STALL,
         cell_sensors=trial.cell_sensors,
-        reconnect=trial.fault == Fault.RECONNECT,
+        reconnect=storm,
         zones=zones_of(trial.nodes) if trial.fault == Fault.ZONE else (),
         sensors_per_gateway=trial.sensors_per_gateway,
         light=trial.light,

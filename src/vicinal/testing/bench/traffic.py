@@ -34,7 +34,7 @@ class Traffic:
         }
         for key, count in now.items() if self._last is not None else ():
             before = (self._last or {}).get(key, 0)
-            carried = count - before * (before <= count)
+            carried = count - (before if before <= count else 0)
             self.bytes[f"{self._ports[int(key[0])]}_{key[2]}"] += carried
             if key[1].rpartition(":")[0].strip("[]") in self._other_zones:
                 self.bytes["between_zones"] += carried

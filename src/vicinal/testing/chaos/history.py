@@ -173,7 +173,9 @@ def note_reports(data_dir: Path, name: str, reports: Sequence[bytes], time_s: fl
     if reports:
         with (data_dir / name).open("a") as file:
             kept = name == ACKNOWLEDGED
-            file.write("".join(f"{_digest(each)} {time_s} {each.hex() * kept}\n" for each in reports))
+            file.write(
+                "".join(f"{_digest(each)} {time_s} {each.hex() if kept else ''}\n" for each in reports)
+            )
 
 
 def _first_noted(path: Path) -> tuple[dict[str, float], dict[str, str]]:

@@ -78,7 +78,8 @@ def _schedule(story: Story, city: City, sensors: Iterable[int]) -> dict[int, lis
 
 def _document(city: City, mean: Mean) -> dict[str, object]:
     period_s, reading_type, _ = Traits.unpacked(city.traits.item(mean.sensor))
-    stamp_s, kind = mean.start_s + period_s * (reading_type is ReadingType.MEAN_END), city.kind[mean.sensor]
+    stamp_s = mean.start_s + (period_s if reading_type is ReadingType.MEAN_END else 0)
+    kind = city.kind[mean.sensor]
     return {"id": city.sensor_ids[mean.sensor], "time": stamp_s, DEFAULT_KINDS[kind].name: mean.value}
 
 

@@ -132,7 +132,9 @@ class Trial:
         needed = len(healing.ZONES) if self.has_zones else 1
         if "heir-fails" in self.kinds:
             return max(self.spares, 2 * needed)
-        return self.spares or needed * any(kind in (*REPLACEMENTS, "no-disk-writes") for kind in self.kinds)
+        return self.spares or (
+            needed if any(kind in (*REPLACEMENTS, "no-disk-writes") for kind in self.kinds) else 0
+        )
 
     def pool(self) -> PoolOptions:
         names = itertools.cycle(healing.ZONES if self.has_zones else ())
@@ -204,13 +206,15 @@ def _kinds(trial: Trial) -> Iterator[str]:
     chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
     deck = [
         *(grey.KINDS if trial.grey else catalog.DECK),
-        *["zone"] * 3 * trial.has_zones,
-        *REPLACEMENTS * 2 * bool(trial.spares),
+        *(["zone"] * 3 if trial.has_zones else []),
+        *(REPLACEMENTS * 2 if trial.spares else ()),
     ]
-    deck += ["no-disk-writes"] * bool(trial.spares) + ["heir-fails"] * (
-        trial.spares > 1 and not trial.has_zones
-    )
-    deck += catalog.STORE_KINDS * 2 * trial.has_store
+    if trial.spares:
+        deck.append("no-disk-writes")
+    if trial.spares > 1 and not trial.has_zones:
+        deck.append("heir-fails")
+    if trial.has_store:
+        deck += catalog.STORE_KINDS * 2
     decks = (trial.kinds or chance.sample(deck, len(deck)) for _ in itertools.count())
     for number, kind in enumerate(itertools.chain.from_iterable(decks)):
         if trial.recuts and number % FAULTS_BETWEEN_RECUTS == 0:

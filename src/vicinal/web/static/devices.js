@@ -26,6 +26,7 @@ function level({ ratio, ratio_change, difference, difference_change, kind }) {
 
 const LISTS = {
   silent: { title: "silent for 3 hours", heading: "Last hour heard", fact: heard },
+  cut_off: { title: "more silent with their whole gateway", heading: "Gateway", fact: (row) => row.gateway_id, onlyIfAny: true },
   weak: { title: "more sent under 75% this week", heading: "Capture", fact: (row) => percent(row.capture) },
   drifting: { title: "drifting", heading: "Against neighbours", fact: level },
 };
@@ -79,8 +80,9 @@ export class Devices {
   }
 
   #lists({ made_s, sensors, untold, lists }) {
-    const list = ([name, { title, heading, fact }]) => {
+    const list = ([name, { title, heading, fact, onlyIfAny }]) => {
       const { count: all, rows } = lists[name];
+      if (onlyIfAny && !all) return [];
       const line = (row) => element("tr", element("td", link("sensor", row.sensor_id, row.kind)), element("td.quiet", fact(row)));
       return [
         element("h3", `${count(all)} ${title}`),

@@ -190,12 +190,14 @@ def check(history: History) -> Verdict:
     plan = HeatPlan([rule for rule in history.rules if rule.time_zone], results.heat_index, times, findings)
     plan.check_answers(history.body(read) for read in reads if read.ask is Ask.ALERTS and read.status == 200)
     live = story.timing.window_at(story.live_s)
-    plan.check_messages(webhook, results.humidex, range(live - story.history * history.warmed, live))
+    plan.check_messages(
+        webhook, results.humidex, range(live - (story.history if history.warmed else 0), live)
+    )
     if history.alertmanagers and not any(each.alertmanager for each in history.received):
         findings.broke(Promise.TOLD, "nothing was posted to Alertmanager")
     for ending in history.ended:
         findings.broke(Promise.RECOVERS, ending)
-    needed = NEEDED + (EXACT_MEANS,) * story.mixed
+    needed = NEEDED + ((EXACT_MEANS,) if story.mixed else ())
     findings.doubts += (f"the record has no {name}" for name in needed if not findings.evidence[name])
     if not faults:
         findings.doubts.append("no fault struck")

@@ -254,7 +254,8 @@ class Series:
     def check_record(self, told: Told) -> None:
         """The last correction of a window must be true. One without any must lie in an alert, if it held."""
         corrections = sorted(told.corrections, key=lambda each: each.issued_s)
-        self.findings.evidence["corrections"] += len(corrections) * bool(self.bounds)
+        if self.bounds:
+            self.findings.evidence["corrections"] += len(corrections)
         for window, bound in self.bounds.items():
             close_s, side = self.times.close_s(window), self._side(window)
             said = [each.now for each in corrections if each.start_s < close_s <= each.end_s][-1:]

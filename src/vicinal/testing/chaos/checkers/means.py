@@ -50,7 +50,7 @@ def expect_means(
             own, humidity = given[sensor, at_s], given[wet, at_s]
             corrected = fleet.GAIN * own.value + fleet.OFFSET + fleet.HUMIDITY_GAIN * humidity.value
             value = own.value if wet == sensor else corrected
-            sent = (own.posted_s < done_s) * (readings - (humidity.posted_s >= done_s))
-            acknowledged = own.confirmed * (readings - (not humidity.confirmed))
+            sent = readings - (humidity.posted_s >= done_s) if own.posted_s < done_s else 0
+            acknowledged = readings - (not humidity.confirmed) if own.confirmed else 0
             sums[:] += readings, readings * value, readings * 10 ** (value / 10), sent, acknowledged
     return Expected(*expected.T)

@@ -93,7 +93,8 @@ def kill_in_eviction(s: Nemesis) -> Fault:
         for name, is_done in steps.items():
             cluster.start_node(node)
             dial[fault_shim.SYNC_S] = SYNC_S
-            reached.extend([name] * _await(is_done))
+            if _await(is_done):
+                reached.append(name)
             cluster.kill_node(node)
             dial[fault_shim.SYNC_S] = 0
 
@@ -196,8 +197,9 @@ async def _read(cluster: Cluster, nodes: Sequence[str], paths: list[str], more: 
     """`more` is added to each path that has parameters."""
 
     async def get(node: str, path: str) -> tuple[int, bytes]:
+        url = node_urls(cluster.site)[node] + path + (more if "?" in path else "")
         with suppress(*FAILURES):
-            async with session.get(node_urls(cluster.site)[node] + path + more * ("?" in path)) as reply:
+            async with session.get(url) as reply:
                 return reply.status, await reply.read()
         return 0, b""
 

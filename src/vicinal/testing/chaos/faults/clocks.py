@@ -95,7 +95,7 @@ def clocks_jump(s: Nemesis) -> Fault:
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     for dial in cluster.dials.values():
         fault_shim.set_clock(dial, 0)
-    stuck = f"the status of {' and '.join(silent)} did not tell of the jump" * bool(silent)
+    stuck = f"the status of {' and '.join(silent)} did not tell of the jump" if silent else ""
     return Fault(s.kind, start_s, time.time(), stuck=stuck, note=f"by {error_s:+} s")
 
 

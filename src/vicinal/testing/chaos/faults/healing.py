@@ -31,12 +31,12 @@ def zone(s: Nemesis) -> Fault:
     rest = [node for node in cluster.nodes if node not in lost]
     before = present_replicas(cluster, rest)
     _take_away(cluster, lost, way)
-    at_least_s = OUTLAST_S + pool.replace_after_s * (s.random.random() < 1 / 3)
-    fault = s.last(lost, at_least_s, note=way, alone=tuple(lost) * (way == CUT_OFF), others_serve=True)
+    at_least_s = OUTLAST_S + (pool.replace_after_s if s.random.random() < 1 / 3 else 0)
+    fault = s.last(lost, at_least_s, note=way, alone=tuple(lost) if way == CUT_OFF else (), others_serve=True)
     after = present_replicas(cluster, rest)
     _bring_back(cluster, lost)
     cluster.network.heal(reset=s.random.random() < 0.3)
-    return replace(fault, stuck=f"replicas moved from {before} to {after}" * (after != before))
+    return replace(fault, stuck=f"replicas moved from {before} to {after}" if after != before else "")
 
 
 def replace_(s: Nemesis) -> list[Fault]:
@@ -114,7 +114,7 @@ def no_disk_writes(s: Nemesis) -> Fault:
         cluster.mend_disk(node)
     time.sleep(OUTLAST_S)
     after = present_replicas(cluster, cluster.nodes)
-    return replace(fault, stuck=f"replicas moved from {before} to {after}" * (after != before))
+    return replace(fault, stuck=f"replicas moved from {before} to {after}" if after != before else "")
 
 
 def _await_replacement(s: Nemesis, node: str, way: str, gone: Sequence[str] = ()) -> Fault:

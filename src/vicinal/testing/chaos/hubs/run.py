@@ -196,7 +196,7 @@ def _strike(
                 time.sleep(lasts_s)
                 live.restart_node(name)
         end_s, unsafe = time.time(), live.await_calm()
-        stuck = failure or f"{', '.join(unsafe)} cannot be stopped" * bool(unsafe)
+        stuck = failure or (f"{', '.join(unsafe)} cannot be stopped" if unsafe else "")
         after = stuck or f"recovered in {time.time() - end_s:.1f} s"
         say(f"{start_s - script.start_s:7.1f} s  {kind} {name} for {end_s - start_s:.1f} s; {after}")
         yield Fault(
@@ -242,7 +242,7 @@ class _Editor:
 
     def __init__(self, whole: City, trial: Trial) -> None:
         self.whole, self._chance = whole, np.random.default_rng(trial.seed)
-        self.made = dict.fromkeys(["edits", *["recuts"] * trial.recuts], 0)
+        self.made = dict.fromkeys(["edits", *(["recuts"] if trial.recuts else [])], 0)
         """How many succeeded. The sorts take turns."""
         self.turn = threading.Lock()
         self._listed = self._chance.random(len(whole) // len(KINDS)) > SPARE_SHARE
