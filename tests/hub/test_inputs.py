@@ -32,7 +32,7 @@ def test_a_message_that_needs_a_unit_waits_on_disk_and_counts_once_that_is_set_o
     world.publish("d0", temperature=50, metric=False)
     world.publish("d1", temperature=68, metric=False, time=START_S)
     world.run(4)
-    assert not world.nodes.results and "2 messages wait" in world.hubs["h1"].core.streams.unread.needs()[0]
+    assert not world.nodes.results and "2 messages wait" in world.hubs["h1"].core.holding.unread.needs()[0]
     for fields in {"tmp": Field("temperature", unit="°F")}, {"temperature": Field(unit="°F")}:
         world.inputs = inputs_of(fields=fields)
         for hub in world.hubs.values():
@@ -41,7 +41,7 @@ def test_a_message_that_needs_a_unit_waits_on_disk_and_counts_once_that_is_set_o
             world.run(3)
     assert world.means("temperature") == {("d0", 1): 10, ("d1", 0): 20}
     assert {each[0] for each in world.nodes.results.values()} == {1}
-    assert not any(hub.core.streams.unread.needs() or hub.disk.held(0) for hub in world.hubs.values())
+    assert not any(hub.core.holding.unread.needs() or hub.disk.held(0) for hub in world.hubs.values())
 
 
 def test_a_hub_that_hears_late_of_an_edit_counts_the_new_device_and_reports_the_moved_one_in_its_new_group():
@@ -186,7 +186,7 @@ def test_a_hub_that_alone_holds_such_a_message_is_safe_to_stop_once_its_list_is_
     first.start()
     world.run(6)
     assert "h1 may lack messages" in second.core.lacks_cover(second.now)
-    second.core.streams.forget_unread(world.now_s, second.now)
+    second.core.holding.forget_unread(world.now_s, second.now)
     assert not second.core.lacks_cover(second.now)
 
 
@@ -257,7 +257,7 @@ def test_a_surplus_that_found_no_room_crowds_out_no_other_and_is_named_only_afte
     hub.kill()
     hub.start()
     hear_edit(world, None if is_edited else world.lists)
-    hub.core.streams.forget_unread(world.now_s, hub.now)
+    hub.core.holding.forget_unread(world.now_s, hub.now)
     assert [each[0] for each in answers] == [202] * 6 and (("new", 1) in world.means()) == is_edited
     assert any("5 messages had been let go" in each for each in world.losses()) == is_edited
 

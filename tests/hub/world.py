@@ -20,6 +20,7 @@ from vicinal.hub.claims import tag_of
 from vicinal.hub.core import HubCore, Identity
 from vicinal.hub.filing import Now
 from vicinal.hub.held import decoded
+from vicinal.hub.holding import Fate
 from vicinal.hub.lists import Lists
 from vicinal.hub.log import CLAIMS, Log
 from vicinal.hub.posting import Post
@@ -241,13 +242,13 @@ class SimulatedHub:
             if window != CLAIMS:
                 self.reporter.merge(window)
             core.agenda.merged(window)
-        numbers, streams.to_withhold = streams.to_withhold, []
+        numbers, core.holding.to_withhold = core.holding.to_withhold, []
         if shifts_ms := {number: streams.shifts_ms.get(number, 0) for number in numbers}:
             self.uncounted += never_counted(self.disk, self.reporter, shifts_ms).value.tolist()
         for number in numbers:
-            streams.release(number)
-        for number in streams.to_reread():
-            streams.reread(number, decoded(self.disk.one_held(number)), self.now)
+            core.holding.release(number, Fate.EXPORTED)
+        for number in core.holding.to_reread():
+            core.holding.reread(number, decoded(self.disk.one_held(number)), self.now)
 
 
 class World:

@@ -20,6 +20,7 @@ from vicinal.hub.agreement import Agreement
 from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import LET_GO, LetGo, all_held
+from vicinal.hub.holding import Holding
 from vicinal.hub.lists import Lists
 from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Entry, Log
 from vicinal.hub.parsing import Input
@@ -80,10 +81,11 @@ class HubCore:
             name = heading("http", source)
             self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
         self._read_by(lists)
-        self.streams = Streams(streams, self._inputs, self.filing, notices)
-        self.streams.resume(all_held(log), log.note(LET_GO, LetGo, LetGo()), now)
+        self.holding = Holding(self._inputs, self.filing)
+        self.streams = Streams(streams, self.holding, self.filing, notices)
+        self.streams.resume(self.holding.resume(all_held(log), log.note(LET_GO, LetGo, LetGo())), now)
         self.streams.adopt_dates(log.owed(DATES).values())
-        self.posting = Posting(self._inputs, self.filing, self.claims, self.streams)
+        self.posting = Posting(self._inputs, self.filing, self.claims, self.holding)
         self.agenda = Agenda(log.owed_windows())
         cursors = log.note("cursors", dict[str, Cursor], {})
         self.twins = {
@@ -109,7 +111,7 @@ class HubCore:
 
     def follow(self, lists: Lists) -> None:
         self._read_by(lists)
-        self.streams.unread.outdate()
+        self.holding.unread.outdate()
 
     def _read_by(self, lists: Lists) -> None:
         for each in self._inputs.values():
@@ -121,7 +123,7 @@ class HubCore:
             if block.window == CLAIMS:
                 self.claims.adopt(block)
             elif block.window == POSTS:
-                self.streams.adopt(block)
+                self.holding.adopt(block)
             elif block.window == DATES:
                 self.streams.adopt_dates([block])
         self.streams.entry.copied += frame.blocks
@@ -151,7 +153,7 @@ class HubCore:
             self.posting.take(now, POSTS_AT_ONCE)
         self.posting.seal()
         self.streams.review(twins, self.state.head.run, self.state.rounds + 1, now)
-        entry, self.streams.entry = self.streams.entry, Entry()
+        entry, self.holding.entry = self.holding.entry, Entry()
         entry.own += self.claims.unsaved(now.wall_s)
         streams = self.streams.by_name
         self._judged = {
@@ -240,7 +242,7 @@ class HubCore:
     def _held_since(self) -> dict[str, int]:
         """`_Mark.judged`, but no later than any message that an edit may need. Twins do not copy those."""
         ticks = dict(self._marks[0].judged)
-        for each in self.streams.unread.strangers.values():
+        for each in self.holding.unread.strangers.values():
             if each.source in ticks:
                 ticks[each.source] = min(ticks[each.source], tick_at(each.received_s))
         return ticks

@@ -10,10 +10,10 @@ import numpy as np
 from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import Unread
+from vicinal.hub.holding import Holding, undated_among
 from vicinal.hub.log import Cursor
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
-from vicinal.hub.streams import Streams, undated_among
 from vicinal.hub.twins import SILENCE_S, Twin
 
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
@@ -54,8 +54,8 @@ class _Round:
 
 
 class Posting:
-    def __init__(self, inputs: dict[str, Input], filing: Filing, claims: Claims, streams: Streams) -> None:
-        self._inputs, self._filing, self._claims, self._streams = inputs, filing, claims, streams
+    def __init__(self, inputs: dict[str, Input], filing: Filing, claims: Claims, holding: Holding) -> None:
+        self._inputs, self._filing, self._claims, self._holding = inputs, filing, claims, holding
         self.waiting: list[Post] = []
         """Those that are yet to be read."""
         self.is_shut_out = False
@@ -112,13 +112,13 @@ class Posting:
         taken = [named.get(at, []) for at in range(len(posts))]
         item = Unread(source.name, "", 0, now.wall_s, None, False, [""] * len(posts), payloads, taken)
         item.is_surplus, item.posted_ms = True, ms
-        self._streams.hold_posts(source, item.at(places, outcome.given))
+        self._holding.hold_posts(source, item.at(places, outcome.given))
 
     def _file(self, heard: Heard, problems: dict[int, list[str]], posts: int, now: Now) -> list[int]:
         """Adds to the posts' `problems`, and returns how many readings each has."""
         filed = self._filing.file(heard, now)
-        self._streams.entry.own += filed.blocks
-        self._streams.withhold(filed.uncounted)
+        self._holding.entry.own += filed.blocks
+        self._holding.withhold(filed.uncounted)
         for at, texts in self._filing.problems(heard, filed.causes).items():
             problems.setdefault(at, []).extend(texts)
         counts: list[int] = np.bincount(heard.message, minlength=posts).tolist()

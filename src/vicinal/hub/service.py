@@ -198,7 +198,7 @@ class Hub:
         is_cut_off = self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
         core.unfit = next(iter(troubles), "it cannot reach the nodes" if is_cut_off else "")
         if time.monotonic() < self._began_s + SETTLING_S:
-            return core.streams.unread.needs()
+            return core.holding.unread.needs()
         if core.unfit or not core.state.unfit:
             self._fit_s = now.awake_s
         elif now.awake_s > self._fit_s + SETTLING_S / 2:
@@ -208,7 +208,7 @@ class Hub:
             troubles.append(f"what it confirms rests on one disk, as {why}{errors}")
         if differing := core.differing_inputs(now):
             troubles.append(f"{', '.join(differing)} has another inputs.toml; restart each hub with the same")
-        return troubles + core.streams.unread.needs()
+        return troubles + core.holding.unread.needs()
 
     async def _keep_status(self) -> None:
         saved, told, clear_s = self.tally.losses.saved(), set[str](), time.monotonic()

@@ -7,22 +7,22 @@ import math
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import compress, count, takewhile
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from vicinal.core.arrays import Ints
-from vicinal.core.timing import DAY_S, time_text
+from vicinal.core.timing import time_text
 from vicinal.gateway.inputs.bridges import Bridges
 from vicinal.gateway.inputs.marks import is_mark
 from vicinal.gateway.notices import Notices
 from vicinal.hub.agreement import NO_DATE, SKEW_S_MAX, Agreement, Proposal, digests_of, records_in
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import LET_GO, LetGo, Undated, Unread, Unreads, decoded, encoded
-from vicinal.hub.log import POSTS, Entry
-from vicinal.hub.parsing import Input, Outcome
+from vicinal.hub.held import Undated, Unread
+from vicinal.hub.holding import Fate, Holding
+from vicinal.hub.log import Entry
+from vicinal.hub.parsing import Input
 from vicinal.hub.readings import Block, Heard
 from vicinal.hub.ticks import LONG_QUEUE, MARGIN_TICKS, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
 from vicinal.hub.twins import Twin
@@ -42,8 +42,6 @@ QUEUE_MIN = 10
 """No broker's limit is lower, so a shorter queue that lacks a will has not overflowed."""
 GAPS = "times a broker may have dropped messages that no hub heard"
 OTHER_ORDER = "the hubs have had its messages in different orders, so each takes the date that it got first"
-OVERFLOWED = "messages had been let go for want of room, when the hub heard of an edit"
-NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
 _SPECIAL_TOPICS = "vicinal/marks/", "$vicinal/marks/", "$SYS/broker/connection/"
 
 
@@ -138,49 +136,38 @@ class Stream:
         return [(first, min(last, until)) for first, last in self.ticks.spans if first < until][-8:]
 
 
-def undated_among(places: set[int], heard: Heard) -> set[int]:
-    """Those of these messages that may have no time: some of their readings lack one, or none came."""
-    timeless = places.intersection(np.unique(heard.message[~heard.dated]).tolist())
-    return timeless | places.difference(np.unique(heard.message).tolist())
-
-
 def tick_at(time_s: float) -> int:
     return int(1000 * time_s // TICK_MS)
 
 
 class Streams:
     def __init__(
-        self, streams: dict[str, Stream], inputs: dict[str, Input], filing: Filing, notices: Notices
+        self, streams: dict[str, Stream], holding: Holding, filing: Filing, notices: Notices
     ) -> None:
-        """`inputs` has those of posts too."""
-        self._inputs, self._let_go = inputs, LetGo()
-        self.by_name, self._filing, self._notices = streams, filing, notices
-        self.entry = Entry()
-        """The next to be committed. Its owner swaps it for a new one."""
+        self.by_name, self._holding, self._filing, self._notices = streams, holding, filing, notices
         self._doubts: list[_Doubt] = []
-        self._numbers = count(1)
-        self.unread, self._outdated = Unreads(), list[int]()
-        """The second has those that an earlier run read by other settings."""
-        self._unjudged: set[int] = set()
-        self.to_withhold: list[int] = []
-        """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
         self.shifts_ms: dict[int, int] = {}
-        """For those that were `Stream.unticked`: from their guessed times to the next tick's."""
+        """For the held readings that were `Stream.unticked`: from their guessed times to the next tick's."""
+        holding.on_release = self._forget
 
-    def resume(self, held: Iterable[tuple[int, Undated | Unread | None]], let_go: LetGo, now: Now) -> None:
-        """Takes up what an earlier run left in the log."""
-        self._let_go = let_go
-        for number, item in held:
-            self._numbers = count(number + 1)
-            if isinstance(item, Unread):
-                self.unread.add(number, item.brief())
-                if (stream := self.by_name.get(item.source)) and stream.input.digest != item.digest:
-                    self._outdated.append(number)
-            elif item and (stream := self.by_name.get(item.source)):
+    @property
+    def entry(self) -> Entry:
+        """The next to be committed."""
+        return self._holding.entry
+
+    def _forget(self, number: int) -> None:
+        self.shifts_ms.pop(number, None)
+        for stream in self.by_name.values():
+            stream.unticked.pop(number, None)
+
+    def resume(self, undated: Iterable[tuple[int, str]], now: Now) -> None:
+        """Takes up the undated readings that an earlier run left in the log, each with its source."""
+        for number, source in undated:
+            if stream := self.by_name.get(source):
                 stream.ticks.current.items.append(_Pending(number, Heard.of([])))
                 stream.waiting = now.awake_s, 0
             else:
-                self.to_withhold.append(number)
+                self._holding.to_withhold.append(number)
 
     def take(self, name: str, delivery: Delivery, now: Now) -> None:
         stream, (topics, payloads, retained) = self.by_name[name], delivery
@@ -234,12 +221,12 @@ class Streams:
             undated == "check" and not retained and stream.bridges.may_replay(received_s, len(topics))
         )
         is_datable = not (may_be_old or undated == "withhold" or retained)
-        timeless = self._file_dated(outcome, now)
+        timeless = self._holding.file_dated(outcome, now)
         if len(timeless.key) and not is_datable:
-            self.withhold(timeless.timed(round(1000 * received_s)))
+            self._holding.withhold(timeless.timed(round(1000 * received_s)))
         elif len(timeless.key):
             guess = timeless.timed(round(1000 * received_s))
-            number = self._hold(Undated.of(source.name, guess))
+            number = self._holding.hold(Undated.of(source.name, guess))
             is_undated = np.bincount(timeless.message, minlength=len(topics)) > 0
             digests = digests_of(compress(topics, chosen := is_undated.tolist()), compress(payloads, chosen))
             places = (is_undated.cumsum() - 1)[timeless.message]
@@ -248,86 +235,11 @@ class Streams:
                 stream.unticked[number] = round(1000 * received_s)
             stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1] + len(timeless.key)
         blank = Unread(source.name, "", 0, received_s, None, retained, topics, payloads, [[]] * len(topics))
-        for number, item in self._hold_unread(source, blank, outcome):
+        for number, item in self._holding.hold_unread(source, blank, outcome):
             if is_datable:
                 stretch.items.append(_Pending(number, item, digests_of(item.topics, item.payloads)))
-                self._unjudged.add(number)
+                self._holding.await_date(number)
                 stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1]
-
-    def _file_dated(self, outcome: Outcome, now: Now) -> Heard:
-        """Returns the others."""
-        heard = outcome.heard
-        if outcome.ambiguous:
-            self.withhold(Heard.of(outcome.ambiguous))
-        self._file(heard if heard.dated.all() else heard.at(heard.dated), now)
-        return heard.at(~heard.dated)
-
-    def _file(self, heard: Heard, now: Now) -> None:
-        if len(heard.key):
-            filed = self._filing.file(heard, now)
-            self.entry.own += filed.blocks
-            self.withhold(filed.uncounted)
-
-    def withhold(self, heard: Heard) -> None:
-        if len(heard.key):
-            self.to_withhold.append(self._hold(Undated.of("", heard)))
-
-    def _hold(self, item: Undated | Unread) -> int:
-        self.entry.held[number := next(self._numbers)] = encoded(item)
-        return number
-
-    def release(self, number: int) -> None:
-        self.entry.held[number] = None
-        self.unread.discard(number)
-        self.shifts_ms.pop(number, None)
-        for stream in self.by_name.values():
-            stream.unticked.pop(number, None)
-
-    def _hold_unread(self, source: Input, read: Unread, outcome: Outcome) -> list[tuple[int, Unread]]:
-        """Keeps those of the messages that have just been `read` which may give more.
-
-        Returns all but the surplus of dated ones, which needs no tick.
-        """
-        read, heard, held = self._as_read(source, read), outcome.given, []
-        surplus = outcome.surplus - outcome.strangers - outcome.unsettled.keys()
-        if dated := surplus and surplus - undated_among(surplus, heard):
-            self._keep(replace(read.at(sorted(dated), heard), need="", is_surplus=True))
-        for places in outcome.unsettled.keys(), outcome.strangers - outcome.unsettled.keys(), surplus - dated:
-            if places:
-                need, item = outcome.unsettled.get(min(places), ""), read.at(sorted(places), heard)
-                item = replace(item, need=need, is_surplus=min(places) in surplus)
-                if number := self._keep(item):
-                    held.append((number, item))
-        return held
-
-    def _as_read(self, source: Input, item: Unread) -> Unread:
-        return replace(item, digest=source.digest, lists_number=self._filing.lists.given.number)
-
-    def _keep(self, item: Unread) -> int:
-        """Returns its id, or zero if there is no room."""
-        if not self.unread.is_full(item.is_surplus):
-            self.unread.add(number := self._hold(item), item.brief())
-            return number
-        if item.need:
-            self._filing.tally.losses.add(NO_ROOM, item.need, len(item.topics))
-        elif item.is_surplus:
-            messages, number, last_s = self._let_go
-            number = number if messages else item.lists_number
-            self._note_let_go(LetGo(messages + len(item.topics), number, max(last_s, item.received_s)))
-        return 0
-
-    def _note_let_go(self, let_go: LetGo) -> None:
-        self._let_go = self.entry.notes[LET_GO] = let_go
-
-    def hold_posts(self, source: Input, posts: Unread) -> None:
-        """Keeps them for their surplus, here and on the twins' disks."""
-        if number := self._keep(self._as_read(source, posts)):
-            self.entry.own.append(Block(POSTS, self.entry.held[number] or b"", stored_s=posts.received_s))
-
-    def adopt(self, block: Block) -> None:
-        """Takes the posts that a twin holds."""
-        if isinstance(item := decoded(block.data), Unread):
-            self._keep(item)
 
     def connected(self, name: str, has_session: bool, now: Now) -> None:
         """Call it when a connection ends too."""
@@ -356,7 +268,7 @@ class Streams:
             if isinstance(item, Heard):
                 doubt.held.append(number)
             elif item.need:
-                self._unjudged.discard(number)
+                self._holding.leave_undated(number, item, is_covered=False)
             else:
                 doubt.strangers.append((number, item))
         if doubt.held or doubt.loss or doubt.strangers:
@@ -387,26 +299,16 @@ class Streams:
         for number, item, digests in stretch.items:
             ticks = dates[own.digests.searchsorted(digests)] if is_moved else dates[:1].repeat(len(digests))
             if isinstance(item, Unread):
-                self._date_unread(number, item, ticks)
+                self._holding.date_unread(number, item, ticks)
                 continue
             if (is_doubtful := ticks == NO_DATE).any():
-                self.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
+                self._holding.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
                 item = item.at(~is_doubtful[item.message])
             parts.append(item.timed(ticks * TICK_MS))
-            self.release(number)
-        self._file(Heard.joined(parts), now)
+            self._holding.release(number, Fate.FILED)
+        self._holding.file(Heard.joined(parts), now)
         if stream.agreement.reach(now):
             self._notices.tell("order", f"{stream.input.name}: {OTHER_ORDER}")
-
-    def _date_unread(self, number: int, item: Unread, ticks: Ints) -> None:
-        self._unjudged.discard(number)
-        if number not in self.unread:
-            return
-        self.release(number)
-        for tick in np.unique(ticks).tolist():
-            part = item.at(np.flatnonzero(ticks == tick).tolist(), Heard.of([]))
-            part = replace(part, tick=None if tick == NO_DATE else tick)
-            self.unread.add(self._hold(part), part.brief())
 
     def review(self, twins: Sequence[Twin], run: str, rounds: int, now: Now) -> None:
         """Gives up what has waited too long, and settles what twins have answered.
@@ -436,14 +338,12 @@ class Streams:
         if not (is_heard or passed or now.awake_s > doubt.until_s):
             return False
         for number, item in doubt.strangers:
-            self._unjudged.discard(number)
-            if is_covered and number in self.unread:
-                self.entry.held[number] = encoded(replace(item, is_covered=True))
+            self._holding.leave_undated(number, item, is_covered)
         if is_covered:
             for number in doubt.held:
-                self.release(number)
+                self._holding.release(number, Fate.ON_TWIN)
         else:
-            self.to_withhold += doubt.held
+            self._holding.to_withhold += doubt.held
         if doubt.loss:
             self._filing.tally.counts["broker_gaps"] += 1
             text = f"{doubt.source}, before {time_text(doubt.end * TICK_MS // 1000 + 1)}: {doubt.loss}"
@@ -452,64 +352,6 @@ class Streams:
             else:
                 self._filing.tally.losses.add(GAPS, text)
         return True
-
-    def to_reread(self) -> list[int]:
-        """The held messages that were last read by other settings or lists."""
-        number, outdated, self._outdated = self._filing.lists.given.number, self._outdated, []
-        strangers = (
-            at
-            for at, each in self.unread.strangers.items()
-            if each.lists_number != number and at not in self._unjudged and each.source in self._inputs
-        )
-        return list(dict.fromkeys([*outdated, *strangers]))
-
-    def reread(self, number: int, item: Undated | Unread | None, now: Now) -> None:
-        """Files what they now give, apart from the sensors that they gave before."""
-        self.release(number)
-        if not isinstance(item, Unread):
-            return
-        source = self._inputs[item.source]
-        outcome = source.read(item.topics, item.payloads, item.received_s, item.retained)
-        outcome.heard = item.news_in(outcome.heard)
-        outcome.ambiguous = [row for row in outcome.ambiguous if row[1] not in item.taken[row[0]]]
-        timeless = self._file_dated(outcome, now)
-        if item.posted_ms:
-            has_time = (times_ms := np.array(item.posted_ms))[timeless.message] > 0
-            self._file(timeless.at(has_time).timed(times_ms), now)
-            self.withhold(timeless.at(~has_time).timed(round(1000 * item.received_s)))
-            self._keep(self._as_read(source, item.at(list(range(len(times_ms))), outcome.given)))
-            return
-        if item.tick is not None:
-            self._file(timeless.timed(item.tick * TICK_MS), now)
-        elif not item.is_covered:
-            self.withhold(timeless.timed(round(1000 * item.received_s)))
-        if item.need:  # A mistyped setting must not use a message up.
-            for at in outcome.problems.keys() - set(outcome.heard.message.tolist()):
-                outcome.unsettled.setdefault(at, item.need)
-        self._hold_unread(source, item, outcome)
-
-    def forget_unread(self, confirmed_s: float, now: Now) -> None:
-        """The lists were the newest at `confirmed_s`, so no other can have a device's earlier messages."""
-        lists = self._filing.lists.given
-        oldest_s = now.wall_s - DAY_S * lists.terms[-1].lateness_days if now.is_proved else -math.inf
-        for number, each in list(self.unread.strangers.items()):
-            is_read = each.lists_number == lists.number or each.source not in self._inputs
-            if is_read and each.received_s < confirmed_s:
-                self.release(number)
-        messages, number, last_s = self._let_go
-        if messages and number != lists.number:
-            self._filing.tally.losses.add(OVERFLOWED, "they may have had values of a new kind", messages)
-        if messages and (number != lists.number or last_s < confirmed_s):
-            self._note_let_go(LetGo())
-        for number, each in list(
-            takewhile(lambda pair: pair[1].received_s < oldest_s, self.unread.needy.items())
-        ):
-            self.release(number)
-            self._filing.tally.losses.add(NO_ROOM, each.need, each.messages)
-
-    def read_until_s(self, confirmed_s: float) -> float:
-        """The messages from before this time have been read by lists that were confirmed after them."""
-        return min([confirmed_s, *(each.received_s for each in self.unread.strangers.values())])
 
     def settled_until(self, name: str) -> int:
         """The tick before which nothing of this input is in doubt."""

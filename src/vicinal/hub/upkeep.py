@@ -18,6 +18,7 @@ from vicinal.hub.agreement import RECORDS_KEPT_S
 from vicinal.hub.core import HubCore
 from vicinal.hub.filing import Now
 from vicinal.hub.held import decoded
+from vicinal.hub.holding import Fate
 from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Log
 from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
@@ -165,7 +166,7 @@ class Upkeep:
 
     async def _withhold(self) -> None:
         core = self._core
-        numbers, core.streams.to_withhold = core.streams.to_withhold, []
+        numbers, core.holding.to_withhold = core.holding.to_withhold, []
         if not numbers:
             return
         await self._after_commit()
@@ -177,7 +178,7 @@ class Upkeep:
                 core.tally.counts["withheld"] += len(heard.key)
                 core.tally.losses.add(WITHHELD, core.filing.lists.name_of(heard.key.item(0)), len(heard.key))
             for number in some:
-                core.streams.release(number)
+                core.holding.release(number, Fate.EXPORTED)
 
     def _keep_uncounted(self, heard: Heard) -> None:
         name_of = self._core.filing.lists.name_of
@@ -188,17 +189,17 @@ class Upkeep:
             sync(self._unsynced.pop())
 
     async def _reread(self) -> None:
-        streams = self._core.streams
-        if numbers := streams.to_reread():
+        holding = self._core.holding
+        if numbers := holding.to_reread():
             await self._after_commit()
         for number in numbers:
             data = await asyncio.to_thread(self._log.one_held, number)
-            streams.reread(number, decoded(data), self._now())
+            holding.reread(number, decoded(data), self._now())
         number, confirmed_s = self._uplink.confirmed
         is_current = number == self._core.filing.lists.given.number
         until_s = confirmed_s - CHORES_S if is_current else -math.inf
-        streams.forget_unread(until_s, self._now())
-        await asyncio.to_thread(self._log.forget_older, POSTS, streams.read_until_s(until_s))
+        holding.forget_unread(until_s, self._now())
+        await asyncio.to_thread(self._log.forget_older, POSTS, holding.read_until_s(until_s))
 
     async def _trim(self) -> None:
         core, now = self._core, self._now()
