@@ -1,6 +1,7 @@
 """What a hub does with messages that it cannot count at once."""
 
 import json
+import math
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from tests.hub.world import START_S, World, inputs_of, lists_of, message, roster
 from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.reports.report import decode_report
 from vicinal.core.sensors.hub_list import Group
+from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import Field
 from vicinal.hub import held
@@ -364,3 +366,43 @@ def test_a_damaged_block_is_left_out_and_counted():
     world.publish("d1", pm25=6, time=world.now_s)
     world.run(3)
     assert world.means() == {("d1", 1): 6} and hub.reporter.damaged == 1
+
+
+def test_a_sample_counts_from_a_device_that_also_gives_means():
+    own = roster("a", ["d0"], ["temperature", "pm25"])
+    mean = Traits(2, ReadingType.MEAN_END).packed()
+    traits = tuple(mean if DEFAULT_KINDS[code].name == "pm25" else 0 for code in own.kinds)
+    world = World(lists_of(TIMING, (0, [replace(own, traits=traits)])))
+    world.run(2.5)
+    world.publish("d0", pm25=10, temperature=20, time=START_S + 2)
+    world.run(4)
+    assert (world.means(), world.means("temperature")) == ({("d0", 0): 10}, {("d0", 1): 20})
+
+
+@pytest.mark.parametrize("way", ["mqtt", "post"])
+def test_past_its_deadline_a_hub_parses_one_message_at_a_time_and_each_still_counts_once(way):
+    world, answers = world_of(hubs=1), []
+    hub = world.hubs["h1"]
+    hub.core.deadline.until_s = -math.inf
+    for n in range(12):
+        slow = {"history": [{"timestamp": START_S - 2 * n - 40, "pm25": n}]} if n % 3 else {}
+        payload = message("d0", pm25=n, time=START_S - 2 * n + 2, **slow)
+        if way == "mqtt":
+            world.broadcast("air/d0", payload)
+        else:
+            hub.post(payload, answers)
+    world.run(0.05)
+    assert hub.tally.counts["messages"] < 4
+    world.run(8)
+    assert hub.tally.counts["messages"] == 12 and [each[0] for each in answers] == [202] * 12 * (
+        way == "post"
+    )
+    assert all(world.means()["d0", 1 - n] == n for n in range(12))
+
+
+def test_late_readings_from_before_a_device_came_to_the_hubs_are_named():
+    world = World(lists_of(TIMING, (0, [GROUP]), (FIRST, [roster("b", ["moved"])])), hubs=1)
+    world.run(2.5)
+    world.publish("moved", pm25=5, time=START_S - 10)
+    world.run(1)
+    assert "when its device was not on the hubs' list: moved" in world.losses()[0]

@@ -213,7 +213,9 @@ class SimulatedHub:
                 session.queue.popleft() for _ in range(min(len(session.queue), world.at_once))
             ]
             topics, payloads = map(list, zip(*session.in_flight, strict=True))
-            self.core.streams.take(MQTT, Delivery(topics, payloads, set()), self.now)
+            taken = self.core.streams.take(MQTT, Delivery(topics, payloads, set()), self.now)
+            session.queue.extendleft(reversed(session.in_flight[taken:]))
+            del session.in_flight[taken:]
 
     def _ask_witnesses(self):
         """Their answer takes some rounds, in which twins may get in touch or lose it."""

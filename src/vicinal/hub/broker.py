@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from typing import cast
@@ -54,6 +54,7 @@ class _Connection(asyncio.Protocol):
         self.answered = asyncio.Event()
         self.lost = asyncio.Event()
         self.has_news = False
+        self._left: list[mqtt5.Packet] = []
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -72,14 +73,20 @@ class _Connection(asyncio.Protocol):
 
     @property
     def has_unread(self) -> bool:
-        return bool(self._chunks) or not self._is_starved
+        return bool(self._chunks) or self.has_backlog
 
     @property
     def has_backlog(self) -> bool:
-        return not self._is_starved
+        return bool(self._left) or not self._is_starved
+
+    def put_back(self, packets: Sequence[mqtt5.Packet]) -> None:
+        self._left = list(packets)
 
     def read(self, most: int) -> list[mqtt5.Packet]:
         """Raises `ValueError`."""
+        if left := self._left:
+            self._left = []
+            return left
         if self._is_starved and self._chunks:
             self._rest, self.size = memoryview(b"".join([self._rest, *self._chunks])), 0
             self._chunks.clear()
@@ -345,8 +352,9 @@ class Session:
             delivery = Delivery(
                 [each.topic for each in messages], [each.payload for each in messages], retained
             )
-            self._core.streams.take(self.name, delivery, now)
-            self._owed += filter(None, [each.packet_id for each in messages])
+            taken = self._core.streams.take(self.name, delivery, now)
+            connection.put_back(messages[taken:])
+            self._owed += filter(None, [each.packet_id for each in messages[:taken]])
         for each in found if len(found) > len(messages) else ():
             if isinstance(each, mqtt5.PubAckPacket):
                 self._unconfirmed -= 1

@@ -23,7 +23,7 @@ from vicinal.hub.held import LET_GO, LetGo, all_held
 from vicinal.hub.holding import Holding
 from vicinal.hub.lists import Lists
 from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Entry, Log
-from vicinal.hub.parsing import Input
+from vicinal.hub.parsing import Deadline, Input
 from vicinal.hub.posting import Posting
 from vicinal.hub.streams import Stream, Streams, tick_at
 from vicinal.hub.ticks import Ticks
@@ -80,6 +80,9 @@ class HubCore:
         for source, post_settings in inputs.all_of(PostSettings).items():
             name = heading("http", source)
             self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
+        self.deadline = Deadline()
+        for each in self._inputs.values():
+            each.deadline = self.deadline
         self._read_by(lists)
         self.holding = Holding(self._inputs, self.filing)
         self.streams = Streams(streams, self.holding, self.filing, notices)

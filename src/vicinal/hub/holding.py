@@ -152,6 +152,9 @@ class Holding:
         if isinstance(item := decoded(block.data), Unread):
             self._keep(item)
 
+    def note_tick(self, source: str, tick_s: float) -> None:
+        """All of this source's messages so far reached the broker before about this time."""
+
     def await_date(self, number: int) -> None:
         """These messages are not read again until `date_unread` or `leave_undated`."""
         self._unjudged.add(number)
@@ -189,6 +192,11 @@ class Holding:
             return
         source = self._inputs[item.source]
         outcome = source.read(item.topics, item.payloads, item.received_s, item.retained)
+        if outcome.count < len(item.topics):
+            rest = item.at(list(range(outcome.count, len(item.topics))), Heard.of([]))
+            self.unread.add(number := self.hold(rest), rest.brief())
+            self._outdated.append(number)
+            item = item.at(list(range(outcome.count)), Heard.of([]))
         outcome.heard = item.news_in(outcome.heard)
         outcome.ambiguous = [row for row in outcome.ambiguous if row[1] not in item.taken[row[0]]]
         timeless = self.file_dated(outcome, now)

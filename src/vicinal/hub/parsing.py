@@ -2,7 +2,9 @@
 
 import hashlib
 import logging
+import math
 import re
+import time
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -13,7 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.frames import FrameMemory
 from vicinal.gateway.inputs.missing_kinds import MissingKinds
 from vicinal.gateway.inputs.parsers import Parser, parser_of
-from vicinal.gateway.inputs.readings import Message, Parsed
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading
 from vicinal.gateway.inputs.receiver import MISSING_KIND, REFUSED, UNREADABLE
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings
 from vicinal.gateway.inputs.unread import Counters
@@ -23,7 +25,15 @@ from vicinal.hub.readings import Heard
 from vicinal.hub.templates import Templates, has_surplus, subject_of
 
 UNLISTED = "times a message named a device that is not on the hubs' list"
+ELSEWHEN = "times a message had readings from when its device was not on the hubs' list"
+BROKE = "it broke the parser; the hub's log has the cause"
+READING_S_MAX = 0.1
+"""How long the parser may hold the event loop, besides the message that it has begun."""
+ROWS_AT_ONCE = 2000
+"""The parser stops after so many readings, since each may have to be filed in a window of its own."""
 _WITH_FRAMES = "chirpstack", "tts"
+_MS_MAX = 2.0**53
+"""Any stamp that is further off is as wrong, and would overflow."""
 _DIGIT = re.compile(rb"\d")
 
 log = logging.getLogger("vicinal.hub")
@@ -31,10 +41,26 @@ Row = tuple[int, int, int, float, bool]
 
 
 @dataclass
+class Deadline:
+    """When the parser must give the event loop back. Until it is first set, there is none."""
+
+    until_s: float = math.inf
+
+    def set(self, seconds: float) -> None:
+        self.until_s = time.monotonic() + seconds
+
+    @property
+    def is_past(self) -> bool:
+        return time.monotonic() > self.until_s
+
+
+@dataclass
 class Outcome:
     """What became of some messages, which are named by their places."""
 
     heard: Heard
+    count: int
+    """How many of the leading messages were read. The caller must bring the others again."""
     problems: dict[int, list[str]] = field(default_factory=dict)
     unsettled: dict[int, str] = field(default_factory=dict)
     """Those with a value that needs a setting, and the first such need."""
@@ -46,6 +72,8 @@ class Outcome:
     """If the parser read one: a key of no kind for each listed device, and those of doubtful values."""
     ambiguous: list[Row] = field(default_factory=list)
     """Readings whose local time is skipped or comes twice."""
+    broken: set[int] = field(default_factory=set)
+    """Those on which the parser raised. They give no reading."""
 
     @property
     def given(self) -> Heard:
@@ -64,7 +92,7 @@ class Input:
             msgspec.json.encode(payload_settings(settings)), digest_size=8
         ).hexdigest()
         self._counters, self._missing = Counters({}), MissingKinds([])
-        self._bad = 0
+        self._bad, self.deadline = 0, Deadline()
 
     def follow(self, lists: Lists) -> None:
         """Raises `InputError` if the settings name a kind or a unit that the site lacks."""
@@ -77,37 +105,63 @@ class Input:
     def read(
         self, topics: Sequence[str], payloads: Sequence[bytes], now_s: float, retained: bool = False
     ) -> Outcome:
-        """A `retained` message with no time was counted when it was new."""
+        """Reads at least the first, and goes on until the deadline.
+
+        A `retained` message with no time was counted when it was new.
+        """
         subjects, counts = list(map(subject_of, topics, payloads)), self._tally.counts
-        parts, surplus, left = self._templates.read(subjects, now_s)
-        outcome, rows = Outcome(Heard.of([]), surplus=set(surplus)), list[Row]()
-        counts["messages"] += len(subjects)
+        parts, surplus, left = self._by_templates(subjects, now_s)
+        outcome, rows = Outcome(Heard.of([]), len(subjects), surplus=set(surplus)), list[Row]()
         left.reverse()
         while left:
             message = Message(payloads[place := left.pop()], now_s, topics[place])
-            parsed = self._parse(message)
             counts["parsed_messages"] += 1
-            self._account(place, message, parsed, outcome)
-            rows += self._rows(place, parsed, now_s, outcome)
+            parsed, own = self._parse(place, message, outcome)
+            rows += own
             if self._learn(message, parsed) and left:
-                more, surplus, rest = self._templates.read([subjects[at] for at in left], now_s)
+                more, surplus, rest = self._by_templates([subjects[at] for at in left], now_s)
                 outcome.surplus.update(left[at] for at in surplus)
                 parts += [each._replace(message=np.array(left)[each.message]) for each in more]
                 left = [left[at] for at in rest]
+            if left and (len(rows) >= ROWS_AT_ONCE or self.deadline.is_past):
+                outcome.count = left[-1]
+                outcome.surplus = {at for at in outcome.surplus if at < outcome.count}
+                parts = [each.at(each.message < outcome.count) for each in parts]
+                break
+        counts["messages"] += outcome.count
         heard = parts[0] if len(parts) == 1 and not rows else Heard.joined([*parts, Heard.of(rows)])
         outcome.heard = heard.at(heard.dated) if retained else heard
         return outcome
 
-    def _parse(self, message: Message) -> Parsed:
+    def _by_templates(self, subjects: list[bytes], now_s: float) -> tuple[list[Heard], list[int], list[int]]:
         try:
-            return self._parser(message, self._lists.sensors)
-        except InputError as error:
-            problem = str(error)
-        except Exception:  # The broker would send it to every hub again, for ever.
+            return self._templates.read(subjects, now_s)
+        except Exception:  # As in `_parse`.
+            log.exception("a message broke a template")
+            self._templates.known.clear()
+            return [], [], list(range(len(subjects)))
+
+    def _parse(self, place: int, message: Message, outcome: Outcome) -> tuple[Parsed, list[Row]]:
+        """It never raises, or the broker would send the same message to every hub again, for ever."""
+        try:
+            try:
+                parsed = self._parser(message, self._lists.sensors)
+            except InputError as error:
+                (parsed := Parsed()).cannot_read(str(error))
+            rows, ambiguous = self._rows(place, parsed, message.received_s)
+            self._account(place, message, parsed, outcome)
+        except Exception:
             log.exception("a message on %r broke its parser", message.topic[:80])
-            problem = "it broke the parser; the hub's log has the cause"
-        (parsed := Parsed()).cannot_read(problem)
-        return parsed
+            self._tally.counts["bad_messages"] += 1
+            self._tally.losses.add(UNREADABLE, BROKE)
+            outcome.broken.add(place)
+            outcome.problems[place] = [BROKE]
+            outcome.surplus.discard(place)
+            outcome.strangers.discard(place)
+            outcome.unsettled.pop(place, None)
+            return Parsed(), []
+        outcome.ambiguous += ambiguous
+        return parsed, rows
 
     def _learn(self, message: Message, parsed: Parsed) -> bool:
         try:
@@ -116,17 +170,23 @@ class Input:
             log.exception("no template can be made of a message on %r", message.topic[:80])
             return False
 
-    def _rows(self, place: int, parsed: Parsed, now_s: float, outcome: Outcome) -> list[Row]:
-        keys, kinds, rows = self._lists.keys, self._lists.kinds.by_name, []
-        for at, (device, kind, time_s, value) in enumerate(parsed.readings):
-            dated = at not in parsed.by_arrival
-            ms = round(1000 * (time_s if dated else time_s - now_s))
-            rows.append((place, keys[device] | kinds[kind].code, ms, value, dated))
-        for device, kind, time_s, value in parsed.undated:
-            outcome.ambiguous.append(
-                (place, keys[device] | kinds[kind].code, round(1000 * time_s), value, True)
+    def _rows(self, place: int, parsed: Parsed, now_s: float) -> tuple[list[Row], list[Row]]:
+        """Its readings, and its `Outcome.ambiguous` ones."""
+        keys, kinds = self._lists.keys, self._lists.kinds.by_name
+
+        def row(reading: Reading, is_dated: bool) -> Row:
+            device, kind, time_s, value = reading
+            ms = 1000 * (time_s if is_dated else time_s - now_s)
+            return (
+                place,
+                keys[device] | kinds[kind].code,
+                round(min(max(ms, -_MS_MAX), _MS_MAX)),
+                value,
+                is_dated,
             )
-        return rows
+
+        rows = [row(each, at not in parsed.by_arrival) for at, each in enumerate(parsed.readings)]
+        return rows, [row(each, True) for each in parsed.undated]
 
     def _account(self, place: int, message: Message, parsed: Parsed, outcome: Outcome) -> None:
         """Names whatever yields no reading."""
@@ -141,7 +201,8 @@ class Input:
             outcome.unsettled[place] = f"{self.name} {next(iter(parsed.unsettled.values()))}"
         if parsed.problems:
             self._count_problems(message, parsed)
-        if problems := parsed.problems + [self._unlisted(place, name, outcome) for name in parsed.unknown]:
+        unlisted = [self._unlisted(place, name, message.received_s, outcome) for name in parsed.unknown]
+        if problems := parsed.problems + unlisted:
             outcome.problems[place] = problems
 
     def _note_surplus(self, place: int, parsed: Parsed, outcome: Outcome) -> None:
@@ -180,12 +241,19 @@ class Input:
         elif parsed.unreadable and _DIGIT.search(message.payload) and not self.settings.shared:
             self._tally.losses.add(UNREADABLE, parsed.unreadable[0] + where)
 
-    def _unlisted(self, place: int, name: str, outcome: Outcome) -> str:
+    def _unlisted(self, place: int, name: str, now_s: float, outcome: Outcome) -> str:
         lists, foreign = self._lists, self._lists.given.foreign
         outcome.strangers.add(place)
         self._tally.counts["unknown_sensor"] += 1
-        if lists.sensors.owner(name):
-            return f"{name!r} is not on the hubs' list at the time of its reading"
+        if device := lists.sensors.owner(name):
+            text = f"{name!r} is not on the hubs' list at the time of its reading"
+            # A device that sends live readings before its listing takes effect loses nothing that is due.
+            is_listed = lists.sensors.still_has(name)
+            if lists.sensors.kinds_at(device, now_s) or not (is_listed or self.settings.shared):
+                self._tally.losses.add(ELSEWHEN, name)
+            if is_listed or not self.settings.shared:
+                self._notices.tell("unlisted", f"messages are refused, the last because {text}")
+            return text
         is_foreign = _is_among(name, foreign)
         text = f"{name!r} " + ("has a gateway of its own" if is_foreign else "is not on the hubs' list")
         if not self.settings.shared:

@@ -68,12 +68,16 @@ class Posting:
         """Those whose proposals some twin lacks, until `hear_witnesses`."""
 
     def take(self, now: Now, most: int) -> None:
-        posts, self.waiting = self.waiting[:most], self.waiting[most:]
+        """Those for which the parser has no time stay first in the queue."""
+        posts, self.waiting, left = self.waiting[:most], self.waiting[most:], list[Post]()
         for name in {post.source for post in posts}:
-            self._take(self._inputs[name], [post for post in posts if post.source == name], now)
+            source, own = self._inputs[name], [post for post in posts if post.source == name]
+            outcome = source.read([""] * len(own), [post.payload for post in own], now.wall_s)
+            left += own[outcome.count :]
+            self._take(source, own[: outcome.count], outcome, now)
+        self.waiting[:0] = sorted(left, key=lambda each: each.came_s)
 
-    def _take(self, source: Input, posts: list[Post], now: Now) -> None:
-        outcome = source.read([""] * len(posts), [post.payload for post in posts], now.wall_s)
+    def _take(self, source: Input, posts: list[Post], outcome: Outcome, now: Now) -> None:
         heard, problems = outcome.heard, outcome.problems
         # One that is refused whole may be sent again, so its surplus must not count as well.
         barren = (outcome.surplus & problems.keys()).difference(heard.message.tolist() if problems else ())

@@ -15,6 +15,7 @@ from vicinal.hub.filing import Now
 from vicinal.hub.log import Log
 from vicinal.hub.mirror import Mirror
 from vicinal.hub.nodes import Nodes
+from vicinal.hub.parsing import READING_S_MAX
 from vicinal.hub.twins import SILENCE_S, Frame
 from vicinal.hub.upkeep import Upkeep
 from vicinal.hub.uplink import Uplink
@@ -26,7 +27,6 @@ ROUND_S, BUSY_ROUND_S = 0.004, 0.025
 """The least time from one round to the next. Each has a fixed cost, so a broker's flood gets longer ones."""
 BUSY_MESSAGES = 50
 """A broker that sends so many at once does not wait for each few to be acknowledged."""
-READING_S_MAX = 0.1
 STOP_S = 3.0
 
 
@@ -95,8 +95,10 @@ class Running:
     async def _round(self) -> None:
         core, began_s = self.core, time.monotonic()
         self._wanted.clear()
+        core.deadline.set(READING_S_MAX)
         messages = await self._read_brokers(began_s + READING_S_MAX)
         self._watch_standing()
+        core.deadline.set(READING_S_MAX)
         entry = core.seal(self.now())
         for session in self.sessions:
             session.seal()

@@ -7,7 +7,7 @@ import math
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import compress
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -169,18 +169,25 @@ class Streams:
             else:
                 self._holding.to_withhold.append(number)
 
-    def take(self, name: str, delivery: Delivery, now: Now) -> None:
+    def take(self, name: str, delivery: Delivery, now: Now) -> int:
+        """Returns how many of the leading messages it had time for, which is at least one."""
         stream, (topics, payloads, retained) = self.by_name[name], delivery
         special = {at for at, topic in enumerate(topics) if topic.startswith(_SPECIAL_TOPICS)}
-        stream.heard_s, start = now.awake_s, 0
-        for at in [*sorted(special | retained), len(topics)]:
-            if start < at:
-                self._take_live(stream, topics[start:at], payloads[start:at], now)
-            if at in special:
-                self._take_special(stream, topics[at], payloads[at], at in retained, now)
-            start = at + 1
-        if kept := sorted(retained - special):
-            self._read(stream, [topics[at] for at in kept], [payloads[at] for at in kept], now, retained=True)
+        edges = {each for at in special for each in (at, at + 1)} | (retained ^ {at + 1 for at in retained})
+        stream.heard_s = now.awake_s
+        for start, end in pairwise(sorted({0, *edges, len(topics)})):
+            if start in special:
+                self._take_special(stream, topics[start], payloads[start], start in retained, now)
+                continue
+            if start and stream.input.deadline.is_past:
+                return start
+            taken = self._read(stream, topics[start:end], payloads[start:end], now, start in retained)
+            if start not in retained:
+                stream.ticks.messages += taken
+                stream.queued += taken
+            if start + taken < end:
+                return start + taken
+        return len(topics)
 
     def _take_special(self, stream: Stream, topic: str, payload: bytes, retained: bool, now: Now) -> None:
         if topic == stream.topic and not retained and (tick := Tick.verified(payload, stream.secret)):
@@ -188,6 +195,7 @@ class Streams:
             while stream.unticked:
                 number, guess_ms = stream.unticked.popitem()
                 self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
+            self._holding.note_tick(stream.input.name, tick.number * TICK_MS / 1000)
             if tick.publisher == stream.publisher:
                 stream.check_marks()
             stream.ticks.hear(tick, tick_at(now.wall_s) if now.is_proved else math.inf)
@@ -207,16 +215,12 @@ class Streams:
         tick = stream.ticks.latest
         return tick * TICK_MS / 1000 if stream.is_ticking(now) and tick else now.wall_s
 
-    def _take_live(self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now) -> None:
-        stream.ticks.messages += len(topics)
-        stream.queued += len(topics)
-        self._read(stream, topics, payloads, now, retained=False)
-
     def _read(
         self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now, retained: bool
-    ) -> None:
+    ) -> int:
         source, stretch, received_s = stream.input, stream.ticks.current, self._stream_s(stream, now)
         outcome, undated = source.read(topics, payloads, received_s, retained), source.settings.undated
+        topics, payloads = topics[: outcome.count], payloads[: outcome.count]
         may_be_old = (
             undated == "check" and not retained and stream.bridges.may_replay(received_s, len(topics))
         )
@@ -240,6 +244,7 @@ class Streams:
                 stretch.items.append(_Pending(number, item, digests_of(item.topics, item.payloads)))
                 self._holding.await_date(number)
                 stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1]
+        return outcome.count
 
     def connected(self, name: str, has_session: bool, now: Now) -> None:
         """Call it when a connection ends too."""

@@ -20,6 +20,7 @@ from vicinal.hub.filing import Now
 from vicinal.hub.held import decoded
 from vicinal.hub.holding import Fate
 from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Log
+from vicinal.hub.parsing import READING_S_MAX
 from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
 from vicinal.hub.uplink import Uplink
@@ -194,6 +195,7 @@ class Upkeep:
             await self._after_commit()
         for number in numbers:
             data = await asyncio.to_thread(self._log.one_held, number)
+            self._core.deadline.set(READING_S_MAX)
             holding.reread(number, decoded(data), self._now())
         number, confirmed_s = self._uplink.confirmed
         is_current = number == self._core.filing.lists.given.number
