@@ -11,6 +11,7 @@ COMMITS = {
     1: "85dca58e2641427bcedb370b9e71e9253a582618",
     2: "4dece0a2862d71b2d902dfab0ff487c04c1fbbf5",
     3: "ec1130d25856c1be872b85a7fab25ac70157b9fd",
+    4: "2aa65bc07296e8bb416ba57def0ce9cac7d47d2e",
 }
 LEVEL_BEFORE = COMMITS[max(COMMITS)]
 """Each is the last commit of its level."""

@@ -1,3 +1,3 @@
 """City sensor readings, with honest bounds, that keep coming when gateways die."""
 
-__version__ = "0.4.0.dev3"
+__version__ = "0.4.0.dev4"

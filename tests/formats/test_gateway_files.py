@@ -18,7 +18,7 @@ from vicinal.gateway.inputs.settings import PayloadSettings
 SAMPLES = Path(__file__).parent / "released"
 EARLIER = "a3f2484", "0.3.2", "c7dd648"
 """Their files say too little to correct a drift by."""
-LATER = "4dece0a", "ec1130d2"
+LATER = "4dece0a", "ec1130d2", "2aa65bc0"
 
 
 @pytest.fixture(params=[*EARLIER, *LATER])

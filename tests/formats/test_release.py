@@ -15,7 +15,7 @@ from vicinal.gateway.spool import read_spool
 
 pytestmark = pytest.mark.live
 RELEASES = ("08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648")
-RELEASES += ("4dece0a-level-1", "4dece0a", "ec1130d2")
+RELEASES += ("4dece0a-level-1", "4dece0a", "ec1130d2", "2aa65bc0")
 LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "closed", "terms")
 """Of an open alert. The rest moves on with each new window."""
 

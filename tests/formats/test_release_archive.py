@@ -14,7 +14,7 @@ pytestmark = [pytest.mark.live, pytest.mark.skipif(not shutil.which("minio"), re
 
 
 @pytest.mark.parametrize("restored", [False, True])
-@pytest.mark.parametrize("release", ["4dece0a", "ec1130d2"])
+@pytest.mark.parametrize("release", ["4dece0a", "ec1130d2", "2aa65bc0"])
 def test_its_hot_evicted_and_expired_hours_read_the_same(tmp_path, release, restored):
     shutil.unpack_archive(Path(__file__).parent / "released" / f"{release}-archive.tar.xz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())

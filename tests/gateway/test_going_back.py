@@ -62,7 +62,7 @@ def test_the_last_release_takes_a_folder_back_until_the_upgrade_is_finished_and_
         site.stop(troubled.GATEWAY)
     before = contents(folder)
     refused = subprocess.run(going_back, capture_output=True, text=True, timeout=60)
-    assert refused.returncode == 2 and str(folder / "lock") in refused.stderr
+    assert refused.returncode == 2 and f"{folder} is at level {levels.NEWEST}" in refused.stderr
     assert contents(folder) == before
 
 

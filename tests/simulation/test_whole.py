@@ -55,7 +55,7 @@ def test_a_site_replaces_a_node_and_loses_its_store_with_history_evicted():
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 14), reason="level 1 does not run on this Python")
-@pytest.mark.parametrize("level", [1, 2, 3])
+@pytest.mark.parametrize("level", [1, 2, 3, 4])
 def test_a_site_is_upgraded_from_an_earlier_level_and_given_a_spare(level):
     shape = Shape(spares=1, upgrade=True, old_level=level, old_release=True, windows=14)
     passed(Schedule(4, shape, ("upgrade", "finish-upgrade", "add-spare", "kill")))

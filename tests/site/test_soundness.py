@@ -129,7 +129,9 @@ def test_an_unusable_patch_is_refused(site, monkeypatch):
         check_usable(pack_configuration(header, change.contents, None, spoiled), site, site.newest.number)
 
 
-@pytest.mark.parametrize("release", ["08ca50a", "f1a5c4b", "d22ccaa", "c7dd648", "4dece0a", "ec1130d2"])
+@pytest.mark.parametrize(
+    "release", ["08ca50a", "f1a5c4b", "d22ccaa", "c7dd648", "4dece0a", "ec1130d2", "2aa65bc0"]
+)
 def test_what_releases_have_signed_is_usable(tmp_path, release):
     shutil.unpack_archive(RELEASED / f"{release}.tar.xz", tmp_path)
     site = Site.open(tmp_path / "site")

@@ -49,7 +49,20 @@ def show(site: Site, say: Say) -> None:
 
 def finish(site: Site, say: Say) -> None:
     """Raises the site to this release's level. It may be stopped at any point, and run again."""
+    if site.level < levels.NEWEST:
+        _require_upgraded(hubs.statuses(site))
     run_locked(site, lambda client: _finish(client, say), PATIENT_CONNECT_S)
+
+
+def _require_upgraded(heard: list[HubStatus]) -> None:
+    """Hubs go by the site's level too, so each must be known to speak the new one."""
+    if silent := [hub.hub for hub in heard if hub.is_silent()]:
+        raise Unavailable(
+            f"the level is unchanged, as no node hears {' or '.join(silent)}; start it on the new release, "
+            "or retire it with `vicinal apply --retire-hub`, and run this command again"
+        )
+    if old := [hub.hub for hub in heard if levels.NEWEST not in hub.levels]:
+        raise InputError(f"the level is unchanged; first upgrade {', '.join(old)} to Vicinal {__version__}")
 
 
 async def _finish(client: AdminClient, say: Say) -> None:

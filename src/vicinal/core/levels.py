@@ -15,7 +15,7 @@ from vicinal.core.errors import InputError, TooNew
 
 FIRST = 1
 """Also the level of a site that a release before 0.4.0 made."""
-NEWEST = 4
+NEWEST = 5
 """New sites start at it."""
 SPOKEN = tuple(range(FIRST, NEWEST + 1))
 
