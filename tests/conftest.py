@@ -10,6 +10,9 @@ import psutil
 import pytest
 from hypothesis import settings
 
+from tests.failures import FailureLog
+from tests.isolation import enter_own_network
+
 CORES = len(os.sched_getaffinity(0)) if psutil.LINUX else psutil.cpu_count()
 FEW_CORES = 8
 WORKERS_MAX = 20
@@ -34,6 +37,14 @@ settings.load_profile("ci")
 def pytest_xdist_auto_num_workers():
     """One more than the cores that we may use, since live tests mostly wait. Of many cores, five in eight."""
     return min(CORES + 1, max(FEW_CORES, CORES * 5 // 8), WORKERS_MAX)
+
+
+def pytest_sessionstart(session):
+    config = session.config
+    if hasattr(config, "workerinput"):
+        enter_own_network()
+    elif terminal := config.pluginmanager.get_plugin("terminalreporter"):
+        config.pluginmanager.register(FailureLog(config.rootpath / "build" / "failures", terminal))
 
 
 @pytest.fixture(scope="session", autouse=True)

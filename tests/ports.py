@@ -40,6 +40,14 @@ TURNS = itertools.cycle(port_allocation._from_random_start(SHARE))
 """Ports are given in turn, so that a test does not get one twice either."""
 
 
+def free_ports(count):
+    """From this worker's share, free for both TCP and UDP. Use it for any port that is bound only later."""
+    kinds = socket.SOCK_STREAM, socket.SOCK_DGRAM
+    turns = itertools.islice(TURNS, len(SHARE))
+    free = (port for port in turns if all(port_allocation._is_free("0.0.0.0", port, kind) for kind in kinds))
+    return list(itertools.islice(free, count))
+
+
 def keep_to_share(patch):
     def in_turn(ports):
         return (port for port in itertools.islice(TURNS, len(SHARE)) if port in ports)

@@ -4,7 +4,6 @@ import asyncio
 import gc
 import http.client
 import json
-import socket
 import threading
 import time
 from collections import Counter
@@ -14,6 +13,7 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
+from tests.ports import free_ports
 from tests.publisher.town import make_publisher, make_readings, reports
 from vicinal.api.http.server import serve
 from vicinal.client import Client
@@ -75,14 +75,6 @@ def strict(text):
         raise AssertionError(f"{constant} is not JSON")
 
     return json.loads(text, parse_constant=refuse)
-
-
-def reserved_port():
-    """A socket that keeps its port from everyone but a listener that reuses the address, as servers do."""
-    reserved = socket.socket()
-    reserved.bind(("127.0.0.1", 0))
-    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    return reserved
 
 
 class Protocol:
@@ -216,8 +208,7 @@ class Protocol:
 
 class Rig:
     def __init__(self, path, nodes=3, city=None, secure=False, **options):
-        self._ports = [reserved_port() for _ in range(nodes)]
-        addresses = [f"127.0.0.1:{port.getsockname()[1]}" for port in self._ports]
+        addresses = [f"127.0.0.1:{port}" for port in free_ports(nodes)]
         site = create_site(path, city or small_city(), addresses, **options)
         settings = msgspec.structs.replace(site.settings, reader_tls=secure, public_reads=not secure)
         write_settings(site.path, settings)
@@ -247,8 +238,6 @@ class Rig:
         self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
         self.loop.close()
-        for port in self._ports:
-            port.close()
         # `serve` froze this process's objects, and earlier rigs' files would stay open with them.
         gc.unfreeze()
         gc.collect()

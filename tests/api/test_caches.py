@@ -9,7 +9,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from tests.api.rig import DARK, Rig, W, reserved_port, small_city, until
+from tests.api.rig import DARK, Rig, W, small_city, until
+from tests.ports import free_ports
 from vicinal.client import Client, Unavailable
 
 NGINX = shutil.which("nginx") or shutil.which("nginx", path="/usr/sbin")
@@ -70,7 +71,7 @@ def test_behind_two_caches_the_client_never_steps_back(tmp_path):
         rig.publish(W)
         urls, done = [], threading.Event()
         for node in ("n1", "n2"):
-            folder, port = tmp_path / node, stack.enter_context(reserved_port()).getsockname()[1]
+            folder, [port] = tmp_path / node, free_ports(1)
             folder.mkdir()
             (folder / "nginx.conf").write_text(SETTINGS.format(port=port, node=rig.url(node)))
             nginx = stack.enter_context(

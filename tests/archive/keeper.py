@@ -115,6 +115,7 @@ class Keeper(Operator):
         monkeypatch.setattr("vicinal.storage.store.ThreadPoolExecutor", _Inline)
         monkeypatch.setattr("vicinal.site.site.time", SimpleNamespace(time=lambda: self.now_s))
         monkeypatch.setattr(service, "archiver_process", _Child)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=1 << 39))
         if applied:
             self.apply(self.first)
         self.start()

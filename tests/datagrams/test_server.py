@@ -11,6 +11,7 @@ import uvloop
 
 from tests.datagrams.ends import KID, SECRET, OneToken, post
 from tests.native import needs_extension
+from tests.ports import free_ports
 from vicinal.core.reports import coap
 from vicinal.gateway.uplink.oscore_client import Answer, OscoreClient
 from vicinal.node.ingest import datagrams, udp
@@ -23,9 +24,7 @@ linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's loopba
 
 @pytest.fixture
 def port():
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    return free_ports(1)[0]
 
 
 @contextlib.contextmanager
@@ -81,7 +80,8 @@ def test_each_of_many_callers_gets_its_own_answer_whatever_its_length(port, host
         }
         for data, caller in callers.items():
             caller.settimeout(10)
-            caller.sendto(data, ("127.0.0.1", port))
+            caller.connect(("127.0.0.1", port))  # So it hears no answer to its port's former owner.
+            caller.send(data)
             read += server.read() if len(data) % 70 == 0 else []
         read += server.read()
         server.send(bytes(70_000), read[0][1])  # It is too long, and must not hold up the rest.

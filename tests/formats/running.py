@@ -3,25 +3,22 @@
 import csv
 import json
 import os
-import random
 import re
 import signal
-import socket
 import subprocess
 import sys
 import tarfile
 import time
 import urllib.error
 import urllib.request
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from unittest.mock import patch
 
+from tests.ports import free_ports
 from vicinal.testing.minio import Minio
 
 NODES = ("n1", "n2", "n3")
 VICINAL = (sys.executable, "-m", "vicinal")
-PORTS = range(4000, 10_000)
-"""Below the ephemeral ports, and below those that other tests' sites choose."""
 CLOCK = """import time
 real = time.time
 time.time = lambda: real() + {shift_s!r}
@@ -40,24 +37,6 @@ def until(condition, what, seconds=90):
     return result
 
 
-def free_ports(kind, holder):
-    """Each is reserved until `holder` closes, by binding the same number in the other protocol.
-
-    Copies of one site trust each other, so two that chose the same port would exchange their results.
-    """
-    other = socket.SOCK_DGRAM if kind == socket.SOCK_STREAM else socket.SOCK_STREAM
-    for port in random.SystemRandom().sample(PORTS, len(PORTS)):
-        twin = holder.enter_context(socket.socket(socket.AF_INET, other))
-        try:
-            twin.bind(("127.0.0.1", port))
-            with socket.socket(socket.AF_INET, kind) as probe:
-                probe.bind(("127.0.0.1", port))
-        except OSError:
-            twin.close()
-        else:
-            yield port
-
-
 class Running:
     """The site in `root/site`, moved to free ports. Its processes' clocks start at `now_s`."""
 
@@ -65,14 +44,15 @@ class Running:
         self.root, self.site, self.processes = root, root / "site", {}
         self.releases = {}
         """By node, gateway or subcommand: the `vicinal` that runs it, if not this Python's."""
-        self._reserved = ExitStack()
-        ports, settings = free_ports(socket.SOCK_STREAM, self._reserved), self.site / "site.toml"
-        text = re.sub(r"(?m)^((?:link_)?port = )\d+", lambda m: f"{m[1]}{next(ports)}", settings.read_text())
+        settings = self.site / "site.toml"
+        text = re.sub(
+            r"(?m)^((?:link_)?port = )\d+", lambda m: f"{m[1]}{free_ports(1)[0]}", settings.read_text()
+        )
         settings.write_text(text)
         self.ports = dict(zip(NODES, map(int, re.findall(r"(?m)^port = (\d+)", text)), strict=True))
-        self.spare_port = next(ports)
-        ports = free_ports(socket.SOCK_DGRAM, self._reserved)
-        for file, port in zip(self.site.glob("gateways/*.json"), ports, strict=False):
+        [self.spare_port] = free_ports(1)
+        for file in self.site.glob("gateways/*.json"):
+            [port] = free_ports(1)
             file.write_text(re.sub(r'"udp_port":\d+', f'"udp_port":{port}', file.read_text()))
             self.ports[file.stem] = port
         self._shift_s = now_s - time.time()
@@ -89,7 +69,6 @@ class Running:
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
             process.wait()
-        self._reserved.close()
 
     def now_s(self):
         return time.time() + self._shift_s

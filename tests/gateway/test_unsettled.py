@@ -11,12 +11,13 @@ import msgspec
 import pytest
 import uvloop
 
-from tests.gateway.broker import Mosquitto, free_ports, needs_mosquitto
+from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
 from tests.gateway.devices import LOCAL, clock
 from tests.gateway.listening import gateway_of, subscribed
 from tests.gateway.pole import ROSTER, START, Pole
 from tests.gateway.street import make_file
+from tests.ports import free_ports
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.sensors.schedule import Schedule, Term
 from vicinal.core.timing import DAY_S, Timing

@@ -176,23 +176,28 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_a_restarted_n
     world, tmp_path
 ):
     tier, hub, _ = world
-    batches = []
+    batches, stored_after = [], []
 
     def note(nodes):
         async def ask(node, request, answer, real=nodes._ask):
             batches.append(msgspec.msgpack.decode(request.batch, type=Batch))
-            return await real(node, request, answer)
+            receipt = await real(node, request, answer)
+            if Outcome.STORED in receipt.outcomes:
+                stored_after.append(len(batches))
+            return receipt
 
         nodes._ask = ask
 
     note(hub.nodes)
     until(hub.post)
     hub.deliver(closed())
-    assert not any(each.schedule or each.acknowledged for each in batches)
+    # Cells start apart, so one can store its reports while another asks for a second try.
+    assert not any(each.schedule or each.acknowledged for each in batches[: stored_after[0]])
+    assert all(each.schedule and each.acknowledged for each in batches[stored_after[0] :])
     hub.run(hub.nodes.close())
     hub.nodes = Nodes(HubFile.load(tmp_path / "h1", "h1"), tmp_path / "h1" / "data")
     note(hub.nodes)
-    assert hub.post() and batches[-1].schedule == 1
+    assert until(hub.post) and batches[-1].schedule == 1
     del hub.nodes._ask
 
     async def witness(proposals_ms, apart_s=math.inf):
