@@ -16,6 +16,7 @@ from typing import Annotated
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+import msgspec
 import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -72,10 +73,12 @@ def main(
     starved: Annotated[int, typer.Option(help="For how many windows.")] = 7,
     loops: Annotated[int, typer.Option(help="Busy loops that share the one core.")] = 12,
     kill: Annotated[bool, typer.Option(help="Also kill a node halfway, until the cores are back.")] = False,
+    drain: Annotated[int, typer.Option(help="Windows that pass before the last answers are read.")] = 0,
 ) -> None:
     interrupt_on_termination()
     options = {"history": 0, "lead_in_s": LEAD_IN_S, "loss": LOSS, "light": True}
-    prepare(folder, gateways, minutes, sensors_per_gateway=sensors_per_gateway, **options)
+    story = prepare(folder, gateways, minutes, sensors_per_gateway=sensors_per_gateway, **options)
+    msgspec.structs.replace(story, drain=drain).save(folder)
     tape.record(folder, sorted(Site.open(folder).plans[0].city.gateway_ids), len(usable_cores()))
     with MeasuredCity(folder) as live, ExitStack() as starving:
         story, first = live.story, live.nodes[0]

@@ -8,11 +8,14 @@ from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
+from tests.site import cities
 from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import FORMAT, Batch, Report
+from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.groups import hub_sender
 from vicinal.node.ingest.routing_table import ListRoutes, Routes
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site
@@ -74,10 +77,25 @@ def test_reports_under_many_past_lists_are_all_routed_at_their_second_try(tmp_pa
     reports += [
         replace(later, roster=earlier.roster) for earlier, later in zip(reports, reports[5:], strict=False)
     ]
+    check_routed_at_second_try(site, Batch("g0", 0.0, [], plan=1), reports)
 
+
+def test_a_hubs_reports_under_many_past_lists_are_all_routed_at_their_second_try(tmp_path):
+    rows, reports = cities.country(devices=20, districts=1), []
+    site = create_site(tmp_path / "site", grouped(cities.city_of(rows)), hubs=["a.example:8443"])
+    (group,) = site.newest.city.gateway_ids
+    for window in range(10, 150, 10):
+        rows.append((f"new{window}", *rows[0][1:]))
+        decide(site, window, grouped(cities.city_of(rows)))
+        digest = site.newest.sensors.roster(group).digest()
+        reports.append(Report(FORMAT, group, window, digest, b"", b"", b""))
+    check_routed_at_second_try(site, Batch(hub_sender("h1"), 0.0, [], plan=site.newest.number), reports)
+
+
+def check_routed_at_second_try(site, batch, reports):
     async def story():
         async with Background() as background:
-            routes, batch = Routes(site, background, time.time), Batch("g0", 0.0, [], plan=1)
+            routes = Routes(site, background, time.time)
             for _ in range(2):
                 routed = []
                 for report in reports:

@@ -1,14 +1,23 @@
-"""Says which window to report next. Decisions only, and times are by `Now.awake_s`."""
+"""Says which window to report next. Decisions only, and times are by `Now.awake_s`.
+
+Live windows go first. All else that is owed goes newest first, since alerts and readers wait for the newest.
+"""
 
 import math
+from bisect import bisect_left, bisect_right, insort
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 GATHER_S = 1.0
 """A closed window's late readings are gathered for this long, or for longer if its reports take long."""
 GATHER_PER_WORK = 3
-RETRY_S = 1.0
+RETRY_S, RETRY_S_MAX = 1.0, 4.0
+"""After a failure, no window is tried again for the first. The one that failed backs off up to the second."""
+STUCK_FAILURES = 10
+"""So many failures of one window in a row take over half a minute."""
+OVERDUE_S = 5.0
+"""A window that has waited so long for its turn counts as backlog."""
 LATE_AT_ONCE = 3
 LOOSE_MAX = 128
 """An open window's blocks are merged once it has so many loose ones."""
@@ -19,26 +28,71 @@ class Task(NamedTuple):
     is_live: bool = False
     """Whether it has just closed, so that every group in touch is to report."""
     is_retry: bool = False
+    is_copy: bool = False
+    """Whether the nodes have acknowledged all its blocks to a twin, so that it seldom has a report."""
+
+
+class _Queue:
+    """Windows, each with the time from which it may be taken. No step of a long queue scans all of it."""
+
+    def __init__(self, windows: Iterable[int] = ()) -> None:
+        self.ripe_s = dict.fromkeys(windows, 0.0)
+        """In the order of joining."""
+        self._ordered = sorted(self.ripe_s)
+
+    def add(self, window: int, ripe_s: float) -> None:
+        """One that is there already keeps its place and time."""
+        if window not in self.ripe_s:
+            self.ripe_s[window] = ripe_s
+            insort(self._ordered, window)
+
+    def discard(self, window: int) -> None:
+        if self.ripe_s.pop(window, None) is not None:
+            del self._ordered[bisect_left(self._ordered, window)]
+
+    def newest(self, last: int, barred: Collection[int], now_s: float) -> int | None:
+        """Of the ripe ones up to window `last`."""
+        places = range(bisect_right(self._ordered, last) - 1, -1, -1)
+        return self._first(map(self._ordered.__getitem__, places), barred, now_s)
+
+    def longest_waiting(self, last: int, barred: Collection[int], now_s: float) -> int | None:
+        return self._first((each for each in self.ripe_s if each <= last), barred, now_s)
+
+    def _first(self, windows: Iterable[int], barred: Collection[int], now_s: float) -> int | None:
+        return next((each for each in windows if self.ripe_s[each] <= now_s and each not in barred), None)
 
 
 class Agenda:
     def __init__(self, owed: Iterable[int]) -> None:
         self.closed: int | None = None
         self._live: list[int] = []
-        self._due_s = dict.fromkeys(owed, 0.0)
+        self._due = _Queue(owed)
         """The windows that have owed blocks which no task has tried."""
-        self._failed: dict[int, None] = {}
-        """Those that have other owed blocks, in the order in which to try again."""
+        self._failed = _Queue()
+        """Those that are still owed after a try."""
+        self._copied = _Queue()
+        """Those whose new blocks the nodes have acknowledged to a twin. They go last, one at a time."""
+        self._failures: Counter[int] = Counter()
+        """By window: how many tries in a row have left it owed."""
+        self.stuck: set[int] = set()
+        """The windows that have had `STUCK_FAILURES`."""
+        self._failed_retries = 0
+        """In a row, of any windows."""
+        self._asked_s = 0.0
+        """When it was last asked for a task."""
         self._busy: dict[int, Task] = {}
         self._loose: Counter[int] = Counter()
+        """How many blocks each open window has gained since its last merge."""
         self._retry_s, self._rested_s = 0.0, dict[int, float]()
 
-    def add(self, windows: Iterable[int], now_s: float) -> None:
-        """Each has a new block."""
+    def add(self, windows: Iterable[int], now_s: float, are_stored: bool = False) -> None:
+        """Each has a new block. `are_stored` says that the nodes have acknowledged those blocks already."""
+        queue = self._copied if are_stored else self._due
         for window in windows:
-            self._loose[window] += 1
-            if window >= 0 and window not in self._due_s:
-                self._due_s[window] = now_s + GATHER_S
+            if window < 0 or self.closed is None or window > self.closed:
+                self._loose[window] += 1
+            if window >= 0:
+                queue.add(window, now_s + GATHER_S)
 
     def close(self, window: int) -> None:
         """A clock that was wrong may close an earlier one than before."""
@@ -47,21 +101,26 @@ class Agenda:
         self.closed = window
 
     def backlog(self) -> int:
-        """How many closed windows the nodes have yet to store all of, though they were tried."""
-        return len(self._failed)
+        """How many closed windows have readings that the nodes should have stored by now, and have not."""
+        last, since_s = -1 if self.closed is None else self.closed, self._asked_s - OVERDUE_S
+        overdue = {each for each, ripe_s in self._due.ripe_s.items() if ripe_s < since_s and each < last}
+        return len(overdue | self._failures.keys())
 
     def is_settled(self, window: int) -> bool:
-        return not (window in self._due_s or window in self._failed or window in self._busy)
+        queues = self._due, self._failed, self._copied
+        return window not in self._busy and all(window not in each.ripe_s for each in queues)
 
     def forget(self, window: int) -> None:
-        self._due_s.pop(window, None)
+        """The log has no untried block of it any more."""
+        self._due.discard(window)
+        self._copied.discard(window)
         self._loose.pop(window, None)
 
     def next_task(self, now_s: float) -> Task | None:
-        """Live windows go first, then the newest with news, then one at a time of those that failed."""
+        self._asked_s = now_s
         if task := self._live_task() or self._late_task(now_s):
             self._busy[task.window] = task
-            self._failed.pop(task.window, None)
+            self._failed.discard(task.window)
             self.forget(task.window)
         return task
 
@@ -77,15 +136,22 @@ class Agenda:
         if self.closed is None or len(others) >= LATE_AT_ONCE:
             return None
         self._rested_s = {window: at_s for window, at_s in self._rested_s.items() if at_s > now_s}
-        closed, barred = self.closed, self._busy.keys() | self._rested_s.keys()
         # Until a window is settled, nothing says whether it counted a copy of a reading of the one before.
-        barred |= {window - 1 for window in self._busy}
-        ripe = (w for w, due_s in self._due_s.items() if due_s <= now_s and w <= closed and w not in barred)
-        if (newest := max(ripe, default=None)) is not None:
-            return Task(newest)
-        if now_s < self._retry_s or any(each.is_retry for each in others):
+        barred = self._busy.keys() | self._rested_s.keys() | {window - 1 for window in self._busy}
+        due, retry = self._due.newest(self.closed, barred, now_s), None
+        # While retries fail, they go one at a time. Every other one is then of the window that has waited
+        # longest, so that a few which can never be stored hold up no others.
+        if now_s >= self._retry_s and not (self._failed_retries and any(each.is_retry for each in others)):
+            choose = self._failed.longest_waiting if self._failed_retries % 2 else self._failed.newest
+            retry = choose(self.closed, barred, now_s)
+        if retry is not None and (due is None or retry > due):
+            return Task(retry, is_retry=True)
+        if due is not None:
+            return Task(due)
+        if any(each.is_copy for each in others):
             return None
-        return next((Task(w, is_retry=True) for w in self._failed if w <= closed and w not in barred), None)
+        copied = self._copied.newest(self.closed, barred, now_s)
+        return None if copied is None else Task(copied, is_copy=True)
 
     def next_merge(self) -> int | None:
         """A window that stays busy until `merged`. The claims count as one."""
@@ -102,12 +168,24 @@ class Agenda:
 
     def done(self, task: Task, is_owed: bool, is_outdated: bool, work_s: float, now_s: float) -> None:
         """If it `is_outdated`, its lists have just been replaced."""
-        del self._busy[task.window]
+        window = task.window
+        del self._busy[window]
         if is_outdated and task.is_live:
-            self._live.append(task.window)
-        elif is_outdated:
-            self._due_s[task.window] = now_s
-        else:
-            self._rested_s[task.window] = now_s + GATHER_PER_WORK * work_s
-            if is_owed:
-                self._failed[task.window], self._retry_s = None, now_s + RETRY_S
+            self._live.append(window)
+            return
+        if is_outdated:
+            self._due.add(window, now_s)
+            return
+        self._rested_s[window] = now_s + GATHER_PER_WORK * work_s
+        if task.is_retry:
+            self._failed_retries = self._failed_retries + 1 if is_owed else 0
+        if not is_owed:
+            self._failures.pop(window, None)
+            self.stuck.discard(window)
+            return
+        self._failures[window] += 1
+        if self._failures[window] >= STUCK_FAILURES:
+            self.stuck.add(window)
+        self._failed.add(window, now_s + min(RETRY_S * self._failures[window], RETRY_S_MAX))
+        if task.is_retry:
+            self._retry_s = now_s + RETRY_S

@@ -202,8 +202,10 @@ class HubCore:
         self._marks.append(_Mark(now.awake_s, head, self._judged))
         while self._marks[1].at_s < now.awake_s - COVER_S:
             self._marks.popleft()
-        blocks = *entry.own, *entry.copied
-        self.agenda.add((each.window for each in blocks if each.window not in (POSTS, DATES)), now.awake_s)
+        self.agenda.add((e.window for e in entry.own if e.window not in (POSTS, DATES)), now.awake_s)
+        for each in entry.copied:
+            if each.window not in (POSTS, DATES):
+                self.agenda.add([each.window], now.awake_s, are_stored=each.stored_s > 0)
         self.posting.committed(head, now)
         self.posting.confirm(list(self.twins.values()), now)
         if now.is_proved and self.is_ready(now):

@@ -18,6 +18,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 from vicinal.hub.lists import Index, Lists, places_in
 from vicinal.hub.log import Log
+from vicinal.hub.parts import with_parts
 from vicinal.hub.readings import Block, Heard, Readings, packed, runs_of
 from vicinal.hub.summary import REACH_MS, are_fast, copies_across, reports_of
 from vicinal.hub.touch import Touch
@@ -77,7 +78,7 @@ class Job:
 
 class Reporter:
     def __init__(self, log: Log, site: str, timing: Timing, has_twins: bool) -> None:
-        self._verdict_s = VERDICT_S if has_twins else 0.0
+        self._has_twins, self._verdict_s = has_twins, VERDICT_S if has_twins else 0.0
         self._unsure_s: dict[int, dict[int, float]] = {}
         """By window and key, since when a late original has waited for that."""
         self._timing, self._window_ms = timing, 1000 * timing.window_s
@@ -149,6 +150,10 @@ class Reporter:
         places = np.flatnonzero(chosen)
         own = readings.at(chosen[groups])
         reports = reports_of(index, places, window, own, before, lists.timing, self._site)
+        # A late window may have been loaded from a recording, and a lone hub's log may be lost. Twins' live
+        # reports need no parts, as the twins add their readings up themselves.
+        if not (is_live and self._has_twins):
+            reports = with_parts(reports, index, places, own, lists.timing)
         job.reports = dict(zip(places.tolist(), reports, strict=True))
         twice = np.flatnonzero(readings.conflicts())
         job.conflicts = readings.key[twice[(marks[twice] & marks[twice - 1]) & ~np.uint8(_OWN) == 0]].tolist()

@@ -206,6 +206,8 @@ class Hub:
         if core.twins and (why := core.lacks_cover(now, only_copies=True)):
             errors = "".join(f" ({each})" for each in running.mirror.errors.values())
             troubles.append(f"what it confirms rests on one disk, as {why}{errors}")
+        if core.agenda.stuck:
+            troubles.append(f"the nodes keep failing to store its reports: {self._uplink.last_error}")
         if differing := core.differing_inputs(now):
             troubles.append(f"{', '.join(differing)} has another inputs.toml; restart each hub with the same")
         return troubles + core.holding.unread.needs()

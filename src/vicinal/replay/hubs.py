@@ -8,6 +8,7 @@ from vicinal.core.sensors.hub_list import Group, HubLists, HubTerm
 from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.hub.lists import Lists
+from vicinal.hub.parts import with_parts
 from vicinal.hub.readings import Readings
 from vicinal.hub.summary import reports_of
 
@@ -24,6 +25,5 @@ class HubSummary:
         rows, periods = np.nonzero(~np.isnan(values))
         stamps = (2 * 1000 * self._timing.period_s * periods).astype("<u4")
         readings = Readings(self._index.keys[rows], stamps, values[rows, periods].astype("<f4")).distinct()[0]
-        return reports_of(self._index, _ONLY_GROUP, window, readings, Readings.joined([]), self._timing, "")[
-            0
-        ]
+        bare = reports_of(self._index, _ONLY_GROUP, window, readings, Readings.joined([]), self._timing, "")
+        return with_parts(bare, self._index, _ONLY_GROUP, readings, self._timing)[0]

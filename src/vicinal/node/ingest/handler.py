@@ -343,7 +343,7 @@ class Ingest:
         for offer in offers:
             submission, report = offer.submission, offer.report
             if (keys := unlisted.get(report.window)) and submission.outcomes[offer.place] is Outcome.STORED:
-                roster = self._routes.made_under(submission.batch, report)
+                roster = self._routes.made_under(report)
                 if sensors := heard_among(keys, report, roster):
                     why = f"its window was published before the edit that added sensor {sensors[0]!r} arrived"
                     submission.fail(offer.place, InputError(f"only its other sensors count, as {why}"))

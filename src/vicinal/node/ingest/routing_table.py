@@ -116,12 +116,13 @@ class Routes:
         """The roster that the report was made under, and the cells that have had its sensors by its window.
 
         Raises `InputError` if it cannot be stored, and `Unavailable` if not now. The answer is then kept for
-        the gateway's next try, by which time others' reports may have displaced the lists that it took.
+        the sender's next try, by which time others' reports may have displaced the lists that it took.
         """
-        if hub_of(batch.gateway):
-            return self._of_group(batch, report)
+        gateway = report.gateway if (hub := hub_of(batch.gateway)) else batch.gateway
+        if hub and not is_group(gateway):
+            raise InputError(f"a hub cannot report for gateway {gateway[:80]!r}")
         listed_in = self._site.due(report.window).listed_in
-        route = self._routes[listed_in].get(batch.gateway) if listed_in in self._routes else None
+        route = self._routes[listed_in].get(gateway) if listed_in in self._routes else None
         if route and route.facts.digest == report.roster:
             return route
         lists = listed_in, self._site.newest.number
@@ -138,8 +139,6 @@ class Routes:
 
     def _of_group(self, batch: Batch, report: Report) -> Route:
         """A hub has the readings, so it makes a report again that is not for its window's list."""
-        if not is_group(report.gateway):
-            raise InputError(f"a hub cannot report for gateway {report.gateway[:80]!r}")
         route = self._under(self._site.due(report.window)).get(report.gateway)
         if route and route.facts.digest == report.roster:
             return route
@@ -159,12 +158,14 @@ class Routes:
         self._loading.discard(key)
 
     def _route(self, batch: Batch, report: Report) -> Route:
+        if hub_of(batch.gateway):
+            return self._of_group(batch, report)
         route = self.listed(report.window)(batch.gateway)
         if route and route.facts.digest == report.roster:
             return route
         due = self._site.due(report.window)
         check_origin(report, RosterFacts(batch.gateway, report.roster, b"", due.site))
-        roster, listed = self.made_under(batch, report), self._list_of(due)
+        roster, listed = self.made_under(report), self._list_of(due)
         each = [listed.districts_of(sensor) for sensor in roster.sensors]
         districts = set[str]().union(*each)
         owners = tuple(cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts))
@@ -330,11 +331,11 @@ class Routes:
             listed = self._list_of(configuration)
             self._load(self._routes, listed.number, partial(ListRoutes, listed))
 
-    def made_under(self, batch: Batch, report: Report) -> Roster:
+    def made_under(self, report: Report) -> Roster:
         for routes in self._routes.values():
-            if (roster := routes.roster(batch.gateway)) and roster.digest() == report.roster:
+            if (roster := routes.roster(report.gateway)) and roster.digest() == report.roster:
                 return roster
-        key = (batch.gateway, report.roster, self._site.newest.number)
+        key = (report.gateway, report.roster, self._site.newest.number)
         if key not in self._searched:
             self._load(self._searched, key, partial(self._rosters.search, *key[:2], report.window))
             raise Unavailable("this node is looking for the report's list of sensors")
