@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import errno
 import time
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -28,7 +28,15 @@ from vicinal.gateway.inputs.strangers import Held, Strangers
 from vicinal.gateway.inputs.unsettled import Record, Unsettled
 from vicinal.gateway.spool.disk import sync
 from vicinal.gateway.spool.forgotten import PREFIXES_MAX
-from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, Prefix, RawDatagram, Readings
+from vicinal.gateway.spool.message_log import (
+    LogFile,
+    Logged,
+    MessageLog,
+    Place,
+    Prefix,
+    RawDatagram,
+    Readings,
+)
 from vicinal.gateway.stamper import BY_SETTING, Stamper
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, TURN_GAP_S, Job
 from vicinal.site.gateway_file import GatewayFile
@@ -94,6 +102,10 @@ class Intake:
         self._syncing = asyncio.Lock()
         self._written = self._synced = self._failed = 0
         """Writes are numbered. These are the last, the last that a sync covered, and the last in doubt."""
+        self._unanswered: set[Place] = set()
+        """The records of posts with no time that wait for their sync. No replay may file them yet."""
+        self._unerased: set[Place] = set()
+        """Those whose senders were told to send them again, until a sync has covered their erasure."""
 
     def hear(self, data: bytes, now_s: float) -> None:
         if readings := self.core.decode(data):
@@ -172,6 +184,8 @@ class Intake:
         With `file_first` its live readings count even then, so its repeats must be known as such.
         """
         self._check_room()
+        if not file_first:
+            await self._erase_refused()
         job = self._job(message, kept=True)
         taken = (
             self._take(job, message, time.time())
@@ -179,7 +193,7 @@ class Intake:
             else Taken(job, message, self.core.clock.basis, self.core.spool.losses)
         )
         try:
-            await self.confirm([taken])
+            await self.confirm([taken], counts_again=not file_first)
         except BaseException:
             job.abandon()
             job.done |= not file_first
@@ -187,6 +201,15 @@ class Intake:
         if not (file_first or self._resume(job, taken.basis, time.time())):
             self._parked.append((job, taken.basis))
         return taken
+
+    async def _erase_refused(self) -> None:
+        """A repeat is confirmed only once no crash could bring back its original. Raises `OSError`."""
+        if places := set(self._unerased):
+            for place in places:
+                self._log.erase(place)
+            self._written += 1
+            await self._sync()
+            self._unerased -= places
 
     def _check_room(self) -> None:
         if self.core.spool.is_full:
@@ -220,20 +243,39 @@ class Intake:
             self._unlogged.append(taken)
             self._unlogged_bytes += taken.job.size + MESSAGE_BYTES
 
-    async def confirm(self, messages: Sequence[Taken]) -> None:
-        """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
+    async def confirm(self, messages: Sequence[Taken], counts_again: bool = False) -> None:
+        """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync.
+
+        If one message `counts_again` when it is sent again, a failure also takes it out of the log.
+        """
         if messages:
             self._check_room()
         try:
             self._write(messages)
-            await self._sync()
-            await self.save_terms()
+            with self._erased_on_failure(self._log.last if counts_again else None):
+                await self._sync()
+                await self.save_terms()
         except OSError as error:
             text = "HTTP gets 503, and MQTT is acknowledged only once the nodes have its readings"
             self.core.notices.tell("log", f"cannot log messages ({error.strerror}): {text}")
             raise
         if messages:
             self.core.notices.withdraw("log")
+
+    @contextlib.contextmanager
+    def _erased_on_failure(self, place: Place | None) -> Iterator[None]:
+        places = {place} if place else set()
+        self._unanswered |= places
+        try:
+            yield
+        except BaseException:
+            self._unerased |= places
+            with contextlib.suppress(OSError):  # `_erase_refused` tries again.
+                for each in places:
+                    self._log.erase(each)
+            raise
+        finally:
+            self._unanswered -= places
 
     def keep_spares(self) -> None:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""
@@ -303,7 +345,11 @@ class Intake:
     def replay(self, now_s: float) -> None:
         """Files again what the log holds and memory does not."""
         for file in list(self._unread):
+            if any(each.file is file for each in self._unanswered):
+                continue
             try:
+                for place in self._unerased:  # A failed sync may have dropped the zeros from the cache.
+                    self._log.erase(place)
                 messages, proved = self._log.read(file, self.core.spool.forgotten.reported)
             except FileNotFoundError:
                 messages, proved = [], set()

@@ -34,6 +34,8 @@ from vicinal.site.settings import authority
 FILING_WAIT_S = 2.0
 """An answer waits this long for a backlog to be filed, so that it can name every reading that is dropped."""
 BEAT_S = 0.5
+DISK_FAILS = "the gateway's disk fails; send this again"
+UNSAVED = "the gateway's disk fails, so the readings of sensors that its list lacks may not be kept"
 
 
 class _Endpoint:
@@ -89,16 +91,19 @@ class _Endpoint:
                 taken = await intake.keep(receiver.readings_of(parsed), not parsed.by_arrival)
             except OSError as error:
                 return _refusal(503, f"the gateway cannot save it ({error.strerror}); send this again", later)
-            receiver.hold(message, parsed, told=not self._shared)
+            is_saved = await receiver.hold_post(message, parsed, self._shared)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FILING_WAIT_S):
                     while not taken.job.done:
                         await asyncio.sleep(0.02)
             problems += receiver.drops(parsed, taken)
-        elif self._shared:
-            receiver.hold(message, parsed)
-        if not await receiver.save_held():
-            return _refusal(503, "the gateway's disk fails; send this again", later)
+            if not is_saved and parsed.by_arrival:  # Its readings have counted, and a repeat would too.
+                problems.append(UNSAVED)
+            elif not is_saved:
+                return _refusal(503, DISK_FAILS, later)
+        elif self._shared and not await receiver.hold_post(message, parsed, shared=True):
+            receiver.strangers.let_go(message.payload)
+            return _refusal(503, DISK_FAILS, later)
         answer = {"readings": counted, "problems": problems[:PROBLEMS_SHOWN]}
         return web.json_response(answer, status=422 if problems else 202)
 

@@ -261,6 +261,12 @@ class Receiver:
         rest = replace(record, problems=problems, taken=taken) if problems else None
         return Settled(self._logged(message, pairs, record.waited) if pairs else None, rest)
 
+    async def hold_post(self, message: Message, parsed: Parsed, shared: bool) -> bool:
+        """Returns False if the disk does not take what must wait of it. No other message has a say."""
+        self.hold(message, parsed, told=not shared)
+        await self._unread.save()
+        return not (shared and (parsed.unknown or parsed.unlisted_kinds)) or await self.strangers.save()
+
     async def save_held(self) -> bool:
         """Call it before a message is confirmed. Returns False if the disk takes none that must wait."""
         await self._unread.save()

@@ -121,6 +121,12 @@ class Strangers(Generic[Known]):
                 self._overflowed, self._overflowed_s = self._overflowed + 1, held.since_s
             self._drop_oldest()
 
+    def let_go(self, payload: bytes) -> None:
+        """Takes the very object of a message that could not be saved, and that its sender will send again."""
+        self._unsaved = deque(each for each in self._unsaved if each.message.payload is not payload)
+        self._held = deque(each for each in self._held if each.message.payload is not payload)
+        self._bytes = sum(_size(each.message) for each in self._held)
+
     def take(self, known: Known) -> Held[Known] | None:
         """The oldest that came under other terms than these. It stays held, until its readings are safe."""
         if not self._held or self._held[0].known is known:

@@ -15,6 +15,7 @@ import numpy as np
 
 from vicinal.core.errors import InputError
 from vicinal.core.reports.report import decode_report
+from vicinal.gateway.spool.damage import Part, lost_windows
 from vicinal.gateway.spool.disk import numbered
 from vicinal.gateway.spool.records import ReportRecord, unpack
 
@@ -45,12 +46,14 @@ class Departed:
             data = path.read_bytes()
         except FileNotFoundError:
             return
-        heard = self._heard(number) if self._has(number) else {}
+        heard, parts = self._heard(number) if self._has(number) else {}, list(unpack(data))
+        if lost_windows(data, parts, number):
+            heard = None
         path.replace(self._path(number))
         if heard is None:
-            _add_reports(self._beside_damaged.setdefault(number, {}), data)
+            _add_reports(self._beside_damaged.setdefault(number, {}), parts)
         else:
-            _add_reports(heard, data)
+            _add_reports(heard, parts)
         self._unwritten[number] = b"" if heard is None else zlib.compress(msgspec.msgpack.encode(heard))
         self._numbers.add(number)
         self._replaced.add(number)
@@ -109,7 +112,7 @@ def joined(one: dict[int, bytes], other: dict[int, bytes]) -> dict[int, bytes]:
     return one | {key: bytes(map(operator.or_, bits, one.get(key, bits))) for key, bits in other.items()}
 
 
-def _add_reports(heard: Heard, spooled: bytes) -> None:
-    for _, _, record in unpack(spooled):
+def _add_reports(heard: Heard, parts: list[Part]) -> None:
+    for _, _, record in parts:
         if isinstance(record, ReportRecord) and (sensors := heard_in(record)):
             heard[record.window] = joined(heard.get(record.window, {}), sensors)

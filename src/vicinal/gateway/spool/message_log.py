@@ -4,6 +4,7 @@ import os
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
@@ -171,6 +172,14 @@ class LogFile:
         return Prefix(self.size, self.crc)
 
 
+class Place(NamedTuple):
+    """Where a record is in the log."""
+
+    file: LogFile
+    offset: int
+    size: int
+
+
 def _fits(file: LogFile, messages: Sequence[Logged]) -> bool:
     return (
         not (file.spare and file.size)
@@ -189,6 +198,8 @@ class MessageLog:
         self._number = int(paths[-1].stem) if paths else 0
         self._open: LogFile | None = None
         self._unsynced = {data_dir, data_dir.parent}
+        self.last: Place | None = None
+        """That of the last record that was written."""
 
     def append(
         self, basis: TimeBase, proved: bool, ended: tuple[int, ...] | None, messages: Sequence[Logged]
@@ -237,7 +248,7 @@ class MessageLog:
         self._write(file, [Heading(self._site, basis, True)])
 
     def _write(self, file: LogFile, records: Sequence[Heading | Logged]) -> None:
-        data = b"".join(map(_pack, records))
+        data = b"".join(packed := list(map(_pack, records)))
         with file.path.open("r+b" if file.spare else "ab", buffering=0) as out:
             try:
                 out.seek(file.size)
@@ -252,6 +263,14 @@ class MessageLog:
                 raise
         file.before_last, file.size, file.crc = file.whole, file.size + len(data), zlib.crc32(data, file.crc)
         self._unsynced.add(file.path)
+        self.last = Place(file, file.size - len(packed[-1]), len(packed[-1]))
+
+    def erase(self, place: Place) -> None:
+        """Writes zeros over a record, which needs no room and reads as nothing. Raises `OSError`."""
+        with suppress(FileNotFoundError), place.file.path.open("r+b") as out:
+            out.seek(place.offset)
+            out.write(bytes(place.size))
+            self._unsynced.add(place.file.path)
 
     def take_unsynced(self) -> set[Path]:
         paths, self._unsynced = self._unsynced, set()
@@ -283,7 +302,7 @@ class MessageLog:
         records = [
             each for each in _FRAMING.unpack(data) if each[2] or any(data[each[0] : each[0] + each[1]])
         ]
-        file.size = sum(size for _, size, _ in records) if file.spare else len(data)
+        file.size = max((at + size for at, size, _ in records), default=0) if file.spare else len(data)
         file.crc = zlib.crc32(data[: file.size])
         end = max((size for size, crc in prefixes if zlib.crc32(memoryview(data)[:size]) == crc), default=0)
         headings = [record for _, _, record in records if isinstance(record, Heading)]

@@ -10,6 +10,8 @@ import msgspec
 from vicinal.core.reports.report import Outcome
 from vicinal.gateway.clock import TimeBase
 
+SEGMENT_WINDOWS = 360
+"""One file has the reports of so many windows."""
 T = TypeVar("T")
 _HEADER = struct.Struct("<4sII")
 """The magic, the payload's length and its CRC-32."""
@@ -92,6 +94,14 @@ class Framing(Generic[T]):
             return self._decode(payload), start + size
         except msgspec.DecodeError:
             return None, start
+
+
+def excess_bytes(damaged: bytes) -> int:
+    """How much longer a damaged stretch is than its first record. That of a torn write is negative."""
+    if len(damaged.rstrip(b"\0")) < _HEADER.size:
+        return -1
+    (_, size, checksum), payload = _HEADER.unpack_from(damaged), damaged[_HEADER.size :]
+    return 0 if zlib.crc32(payload) == checksum else len(payload) - int(size)
 
 
 UNNAMED_MAGIC = b"\xc1VS1"

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from vicinal.core.errors import InputError
 from vicinal.core.reports.report import Outcome, decode_report
+from vicinal.gateway.spool.damage import lost_windows
 from vicinal.gateway.spool.records import (
+    SEGMENT_WINDOWS,
     UNNAMED_MAGIC,
     MisdatedRecord,
     OutcomeRecord,
@@ -24,7 +26,6 @@ from vicinal.gateway.spool.records import (
     unpack,
 )
 
-SEGMENT_WINDOWS = 360
 MISDATED = 1 << 64
 """Added to the origin of a misdated report, which makes it one of a clock that is never trusted."""
 
@@ -61,6 +62,8 @@ class Segment:
         """Whether the counts below are of the whole file."""
         self.size = 0
         self.damaged_bytes = 0
+        self.lost_windows: set[int] = set()
+        """Those whose last report is damaged, although the nodes may have it."""
         self.lost = 0
         """Undelivered reports that went missing, because the file was cut short or deleted."""
         self.error = ""
@@ -136,7 +139,8 @@ class Segment:
         size, waiting = self.size, self.pending.total()
         self._items, self.pending, self.error, self.is_known = {}, Counter(), "", True
         self.size, self.damaged_bytes, self.refused = len(data), 0, 0
-        for offset, length, record in unpack(data):
+        parts = list(unpack(data))
+        for offset, length, record in parts:
             if record is None:
                 self.damaged_bytes += length
             elif data.startswith(UNNAMED_MAGIC, offset) and isinstance(record, VerifiedRecord):
@@ -149,6 +153,7 @@ class Segment:
                     with suppress(InputError):
                         self.sites.add(decode_report(record.report).site)
                 self._apply(offset, length, record)
+        self.lost_windows = lost_windows(data, parts, int(self.path.stem))
         for mark in self._unwritten:
             self._apply(0, 0, mark)
         if self.size < size:

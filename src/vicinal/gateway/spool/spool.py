@@ -22,13 +22,14 @@ from vicinal.gateway.spool.forgotten import Forgotten
 from vicinal.gateway.spool.old_segments import OldSegments
 from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
+    SEGMENT_WINDOWS,
     MisdatedRecord,
     OutcomeRecord,
     RefiledRecord,
     ReportRecord,
     VerifiedRecord,
 )
-from vicinal.gateway.spool.segment import SEGMENT_WINDOWS, Item, Segment
+from vicinal.gateway.spool.segment import Item, Segment
 from vicinal.gateway.spool.uncounted import Uncounted
 from vicinal.gateway.spool.unsaved import Unsaved, size_of
 from vicinal.site.files import safe_name
@@ -261,13 +262,20 @@ class Spool:
             try:
                 for item in reversed(segment.items.values()):
                     if item.window == window and suits(item.origin):
-                        return segment.read(item)
+                        if not (found := segment.read(item)) and item.outcome is Outcome.STORED:
+                            segment.lost_windows.add(window)
+                        return found
             except OSError:
                 self._tell_damage(segment)
                 if segment.has_filed(window) or not (segment.is_known or fresh):
                     raise
         rescued = self._rescued.get(window)
         return rescued if rescued and suits(rescued.origin) else None
+
+    def has_lost(self, window: int) -> bool:
+        """Whether damage has taken its last report, which the nodes may have. Call `newest` first."""
+        segment = self._segments.get(window // SEGMENT_WINDOWS)
+        return segment is not None and window in segment.lost_windows
 
     def heard_in_deleted(self, window: int, fresh: bool) -> dict[int, bytes] | None:
         """See `Departed.heard`."""

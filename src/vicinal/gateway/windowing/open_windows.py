@@ -254,6 +254,8 @@ class OpenWindows:
     def _recall(self, window: int, own: bool = True) -> Sheet:
         """Reopens a window from its spooled readings. Raises `OSError` if it may have unreadable ones."""
         sheet = self._spooled(window, own)
+        if not (self._clock.error_s or self._is_fresh(window)) and self._spool.has_lost(window):
+            sheet.gone[:] = True
         if not self._clock.error_s and (run := self._spool.forgotten.find(window, self._is_fresh(window))):
             sheet.gone |= self._rows_in(run.heard)
             sheet.endings |= set(np.flatnonzero(self._rows_in(run.ending)).tolist())
