@@ -14,7 +14,6 @@ from vicinal.core.sensors.hub_list import Group
 from vicinal.core.sensors.traits import ReadingType, Traits
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import Field
-from vicinal.hub import held
 from vicinal.hub.lists import KIND_MASK, Lists
 from vicinal.hub.ticks import Tick
 
@@ -188,7 +187,7 @@ def test_a_hub_that_alone_holds_such_a_message_is_safe_to_stop_once_its_list_is_
     first.start()
     world.run(6)
     assert "h1 may lack messages" in second.core.lacks_cover(second.now)
-    second.core.holding.forget_unread(world.now_s, second.now)
+    second.core.holding.forget_unread(world.now_s)
     assert not second.core.lacks_cover(second.now)
 
 
@@ -242,26 +241,6 @@ def test_without_ticks_a_newly_listed_device_or_kind_counts_by_its_stamp():
     world.run(25)
     hear_edit(world)
     assert world.means() == {("new", 1): 6} and world.means("noise") == {("d0", 1): 50}
-
-
-@pytest.mark.parametrize("is_edited", [True, False])
-def test_a_surplus_that_found_no_room_crowds_out_no_other_and_is_named_only_after_an_edit(
-    is_edited, monkeypatch
-):
-    monkeypatch.setattr(held, "UNREAD_BYTES_MAX", 100)
-    world, answers = behind_an_edit(hubs=1), []
-    hub = world.hubs["h1"]
-    for device in DUST:
-        hub.post(message(device, pm25=5, noise=50), answers)
-        world.run(0.1)
-    world.publish("new", pm25=6, time=world.now_s)
-    world.run(1)
-    hub.kill()
-    hub.start()
-    hear_edit(world, None if is_edited else world.lists)
-    hub.core.holding.forget_unread(world.now_s, hub.now)
-    assert [each[0] for each in answers] == [202] * 6 and (("new", 1) in world.means()) == is_edited
-    assert any("5 messages had been let go" in each for each in world.losses()) == is_edited
 
 
 def test_a_post_names_each_reading_that_does_not_count_and_the_rest_do():

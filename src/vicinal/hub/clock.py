@@ -37,13 +37,13 @@ class HubClock:
         self._origins: dict[int, tuple[float, float]] = {}
         """By node: the origin that fits its answers, and when it last gave one."""
         self._by_twin = self._is_refuted = False
-        self._seen_s, self._awake_s, self._woke_s = elapsed_s(), 0.0, -math.inf
+        self._seen_s, self.awake_s, self._woke_s = elapsed_s(), 0.0, -math.inf
         self.pauses = 0
 
     def now(self) -> Now:
         """Call it often, and before anything is dated."""
         step_s = (seen_s := elapsed_s()) - self._seen_s
-        self._seen_s, self._awake_s = seen_s, self._awake_s + min(step_s, STEP_S_MAX)
+        self._seen_s, self.awake_s = seen_s, self.awake_s + min(step_s, STEP_S_MAX)
         if step_s > PAUSE_S:
             self.pauses, self._woke_s = self.pauses + 1, seen_s
         if self._clock.look():
@@ -52,7 +52,7 @@ class HubClock:
             )
             self._clock, self._by_twin, self._is_refuted = Clock(), False, False
             self._prove(False)
-        return Now(self.wall_s(), self._by_nodes or self._by_twin, self._awake_s)
+        return Now(self.wall_s(), self._by_nodes or self._by_twin, self.awake_s)
 
     def wall_s(self) -> float:
         return time.monotonic() + self._origin_s if self._by_nodes or self._by_twin else time.time()

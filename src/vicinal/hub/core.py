@@ -15,14 +15,15 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings, PostSettings, topic_of
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.admission import Admission
 from vicinal.hub.agenda import Agenda
 from vicinal.hub.agreement import Agreement
 from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import LET_GO, LetGo, all_held
-from vicinal.hub.holding import Holding
+from vicinal.hub.held import all_held
+from vicinal.hub.holding import SOURCES, Holding
 from vicinal.hub.lists import Lists
-from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Entry, Log
+from vicinal.hub.log import CLAIMS, DATES, NEEDS, POSTS, Cursor, Entry, Log
 from vicinal.hub.parsing import Deadline, Input
 from vicinal.hub.posting import Posting
 from vicinal.hub.streams import Stream, Streams, tick_at
@@ -41,6 +42,8 @@ BEHIND_S = 3.0
 COVER_S = 1.0
 """A twin covers for a hub if it has all that the hub had this long ago, and has kept up since."""
 POSTS_AT_ONCE = 2000
+_UNMERGED = POSTS, DATES, NEEDS
+"""The blocks of these windows are neither reported nor merged."""
 
 
 class Identity(NamedTuple):
@@ -84,11 +87,12 @@ class HubCore:
         for each in self._inputs.values():
             each.deadline = self.deadline
         self._read_by(lists)
-        self.holding = Holding(self._inputs, self.filing)
+        self.holding = Holding(own.name, self._inputs, self.filing)
         self.streams = Streams(streams, self.holding, self.filing, notices)
-        self.streams.resume(self.holding.resume(all_held(log), log.note(LET_GO, LetGo, LetGo())), now)
+        self.streams.resume(self.holding.resume(all_held(log), log.note(SOURCES, list[str], [])), now)
         self.streams.adopt_dates(log.owed(DATES).values())
         self.posting = Posting(self._inputs, self.filing, self.claims, self.holding)
+        self.admission = Admission(self.posting, tally)
         self.agenda = Agenda(log.owed_windows())
         cursors = log.note("cursors", dict[str, Cursor], {})
         self.twins = {
@@ -111,6 +115,7 @@ class HubCore:
         self.is_stopping = False
         self.unsynced: Entry | None = None
         """The entry that has been sealed, until it is committed."""
+        self.sealed_s = now.awake_s
 
     def follow(self, lists: Lists) -> None:
         self._read_by(lists)
@@ -125,7 +130,7 @@ class HubCore:
         for block in frame.blocks:
             if block.window == CLAIMS:
                 self.claims.adopt(block)
-            elif block.window == POSTS:
+            elif block.window in (POSTS, NEEDS):
                 self.holding.adopt(block)
             elif block.window == DATES:
                 self.streams.adopt_dates([block])
@@ -181,6 +186,7 @@ class HubCore:
             inputs={name: each.digest for name, each in self._inputs.items()},
         )
         self._sealed, self._frames, self.unsynced = (self._frames, state), [], entry
+        self.sealed_s = now.awake_s
         return entry
 
     def _unfit(self, reached_s: float, now: Now) -> str:
@@ -202,9 +208,9 @@ class HubCore:
         self._marks.append(_Mark(now.awake_s, head, self._judged))
         while self._marks[1].at_s < now.awake_s - COVER_S:
             self._marks.popleft()
-        self.agenda.add((e.window for e in entry.own if e.window not in (POSTS, DATES)), now.awake_s)
+        self.agenda.add((e.window for e in entry.own if e.window not in _UNMERGED), now.awake_s)
         for each in entry.copied:
-            if each.window not in (POSTS, DATES):
+            if each.window not in _UNMERGED:
                 self.agenda.add([each.window], now.awake_s, are_stored=each.stored_s > 0)
         self.posting.committed(head, now)
         self.posting.confirm(list(self.twins.values()), now)
@@ -245,11 +251,11 @@ class HubCore:
         return "; ".join(reasons) or "the site has no other hub"
 
     def _held_since(self) -> dict[str, int]:
-        """`_Mark.judged`, but no later than any message that an edit may need. Twins do not copy those."""
+        """`_Mark.judged`, but no later than any held message that the twins have not been sent."""
         ticks = dict(self._marks[0].judged)
-        for each in self.holding.unread.strangers.values():
-            if each.source in ticks:
-                ticks[each.source] = min(ticks[each.source], tick_at(each.received_s))
+        for source, tick in ticks.items():
+            if (since_s := self.holding.uncopied_since_s(source)) < math.inf:
+                ticks[source] = min(tick, tick_at(since_s))
         return ticks
 
     def differing_inputs(self, now: Now) -> list[str]:

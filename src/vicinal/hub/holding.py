@@ -3,27 +3,37 @@
 All that must be on disk before a message is acknowledged goes into the log's next entry.
 """
 
-import math
-from collections import Counter
+import logging
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
-from itertools import count, takewhile
+from itertools import compress, count
 
 import numpy as np
 from msgspec.structs import replace
 
 from vicinal.core.arrays import Ints
-from vicinal.core.timing import DAY_S
 from vicinal.hub.agreement import NO_DATE
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import LET_GO, LetGo, Undated, Unread, Unreads, decoded, encoded
-from vicinal.hub.log import POSTS, Entry
-from vicinal.hub.parsing import Input, Outcome
+from vicinal.hub.held import Sort, Undated, Unread, Unreads, decoded, encoded
+from vicinal.hub.log import NEEDS, POSTS, Entry
+from vicinal.hub.parsing import BROKE, Input, Outcome
 from vicinal.hub.readings import Block, Heard
 from vicinal.hub.ticks import TICK_MS
 
-OVERFLOWED = "messages had been let go for want of room, when the hub heard of an edit"
-NO_ROOM = "messages that need a setting were dropped, as too many wait or they are too old"
+ITEMS_MAX = 2_000_000
+"""With more `Unread` items in the log, the oldest are exported, so that their index stays small."""
+AT_ONCE = 5000
+"""So many items are chosen for one turn of a chore."""
+UNTIMED_MAX = 1000
+SOURCES = "sources"
+"""The log's note of the inputs that the last run had."""
+NO_ROOM, TOO_OLD = "too many messages wait", "it has waited for a setting for lateness_days"
+NO_SOURCE = "its input has left inputs.toml"
+UNFILED = "readings broke the hub's filing, and its log has the cause"
+DAMAGED = "batches of held messages were damaged in the log"
+
+log = logging.getLogger("vicinal.hub")
 
 
 class Fate(Enum):
@@ -39,6 +49,8 @@ class Fate(Enum):
     """What it gives now is filed in the same entry, and the rest is held there under another id."""
     SPENT = auto()
     """The newest list has been confirmed, and makes no more of it."""
+    DAMAGED = auto()
+    """It fails its check, and `status` names that."""
 
 
 def undated_among(places: set[int], heard: Heard) -> set[int]:
@@ -48,33 +60,43 @@ def undated_among(places: set[int], heard: Heard) -> set[int]:
 
 
 class Holding:
-    def __init__(self, inputs: dict[str, Input], filing: Filing) -> None:
-        self._inputs, self._filing, self._let_go = inputs, filing, LetGo()
+    def __init__(self, own_name: str, inputs: dict[str, Input], filing: Filing) -> None:
+        self._own_name, self._inputs, self._filing = own_name, inputs, filing
         self.entry = Entry()
         """The next to be committed. Its owner swaps it for a new one."""
         self._numbers = count(1)
-        self.unread, self._outdated = Unreads(), list[int]()
-        """The second has those that an earlier run read by other settings."""
+        self.unread = Unreads(own_name)
         self._unjudged: set[int] = set()
+        self._untimed = defaultdict[str, deque[tuple[int, float]]](lambda: deque(maxlen=UNTIMED_MAX))
+        """By source, the items that need a setting and have had no tick after them, with their times."""
+        self._came_s: dict[int, float] = {}
+        """When items really came that a tick has shown to be older than they were taken for."""
+        self._heirs: list[Input] = []
+        """The inputs that the last run lacked. They read the messages of inputs that have been renamed."""
         self.to_withhold: list[int] = []
         """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
+        self.to_export: dict[int, str] = {}
+        """The same for the messages that belong in unread.jsonl, each with the cause."""
         self.fates: Counter[Fate] = Counter()
         self.on_release: Callable[[int], None] = lambda _: None
 
     def resume(
-        self, held: Iterable[tuple[int, Undated | Unread | None]], let_go: LetGo
+        self, held: Iterable[tuple[int, Undated | Unread | None]], sources: list[str]
     ) -> list[tuple[int, str]]:
-        """Takes up what an earlier run left in the log. Returns the id and source of each `Undated`."""
-        self._let_go, undated = let_go, []
+        """Takes up what an earlier run left in the log, and its note of `SOURCES`.
+
+        Returns the id and source of each `Undated`.
+        """
+        self._heirs, undated = [each for name, each in self._inputs.items() if name not in sources], []
+        self.entry.notes[SOURCES] = list(self._inputs)
         for number, item in held:
             self._numbers = count(number + 1)
             if isinstance(item, Unread):
-                self.unread.add(number, item.brief())
-                source = self._inputs.get(item.source)
-                if source and source.digest != item.digest and not item.posted_ms:
-                    self._outdated.append(number)
+                self._index(number, item)
+            elif item:
+                undated.append((number, item.source))
             else:
-                undated.append((number, item.source if item else ""))
+                self.release(number, Fate.DAMAGED)
         return undated
 
     def file_dated(self, outcome: Outcome, now: Now) -> Heard:
@@ -85,11 +107,28 @@ class Holding:
         self.file(heard if heard.dated.all() else heard.at(heard.dated), now)
         return heard.at(~heard.dated)
 
-    def file(self, heard: Heard, now: Now) -> None:
-        if len(heard.key):
-            filed = self._filing.file(heard, now)
+    def file(self, heard: Heard, now: Now) -> Ints:
+        """Returns `Filed.causes`. The readings of a sensor on which filing raises are withheld."""
+        causes = np.zeros(len(heard.key), np.intp)
+        parts = [np.arange(len(heard.key))] if len(heard.key) else []
+        while parts:
+            own = heard if len(at := parts.pop()) == len(causes) else heard.at(at)
+            try:
+                filed = self._filing.file(own, now)
+            except Exception:  # The broker would send them to every hub again, for ever.
+                if len(keys := np.unique(own.key)) > 1:
+                    parts += at[is_low := own.key < keys[len(keys) // 2]], at[~is_low]
+                    continue
+                log.exception(
+                    "readings of %s cannot be filed", name := self._filing.lists.name_of(keys.item(0))
+                )
+                self._filing.tally.losses.add(UNFILED, name, len(at))
+                self.withhold(own)
+                continue
+            causes[at] = filed.causes
             self.entry.own += filed.blocks
             self.withhold(filed.uncounted)
+        return causes
 
     def withhold(self, heard: Heard) -> None:
         if len(heard.key):
@@ -103,57 +142,72 @@ class Holding:
         """The only way by which anything held leaves the log."""
         self.entry.held[number] = None
         self.unread.discard(number)
+        self._came_s.pop(number, None)
+        self.to_export.pop(number, None)
         self.fates[fate] += 1
+        if fate is Fate.DAMAGED:
+            self._filing.tally.losses.add(DAMAGED, "check the disk")
         self.on_release(number)
 
     def hold_unread(self, source: Input, read: Unread, outcome: Outcome) -> list[tuple[int, Unread]]:
         """Keeps those of the messages that have just been `read` which may give more.
 
-        Returns all but the surplus of dated ones, which needs no tick.
+        Returns all but the surplus of dated ones, which needs no tick, and those that broke the parser.
         """
         read, heard, held = self._as_read(source, read), outcome.given, []
+        if outcome.broken:
+            self._keep(replace(read.at(sorted(outcome.broken), heard), need=BROKE))
         surplus = outcome.surplus - outcome.strangers - outcome.unsettled.keys()
         if dated := surplus and surplus - undated_among(surplus, heard):
-            self._keep(replace(read.at(sorted(dated), heard), need="", is_surplus=True))
+            self._keep(replace(read.at(sorted(dated), heard), need="", is_surplus=True, origin=""))
         for places in outcome.unsettled.keys(), outcome.strangers - outcome.unsettled.keys(), surplus - dated:
             if places:
                 need, item = outcome.unsettled.get(min(places), ""), read.at(sorted(places), heard)
-                item = replace(item, need=need, is_surplus=min(places) in surplus)
-                if number := self._keep(item):
-                    held.append((number, item))
+                item = replace(
+                    item, need=need, is_surplus=min(places) in surplus, origin=item.origin if need else ""
+                )
+                held.append((number := self._keep(item), item))
+                if need and not read.need:
+                    self._untimed[source.name].append((number, item.received_s))
         return held
 
     def _as_read(self, source: Input, item: Unread) -> Unread:
-        return replace(item, digest=source.digest, lists_number=self._filing.lists.given.number)
+        return replace(
+            item, source=source.name, digest=source.digest, lists_number=self._filing.lists.given.number
+        )
 
     def _keep(self, item: Unread) -> int:
-        """Returns its id, or zero if there is no room."""
-        if not self.unread.is_full(item.is_surplus):
-            self.unread.add(number := self.hold(item), item.brief())
-            return number
-        if item.need:
-            self._filing.tally.losses.add(NO_ROOM, item.need, len(item.topics))
-        elif item.is_surplus:
-            messages, number, last_s = self._let_go
-            number = number if messages else item.lists_number
-            self._note_let_go(LetGo(messages + len(item.topics), number, max(last_s, item.received_s)))
-        return 0
+        self._index(number := self.hold(item), item)
+        return number
 
-    def _note_let_go(self, let_go: LetGo) -> None:
-        self._let_go = self.entry.notes[LET_GO] = let_go
+    def _index(self, number: int, item: Unread) -> None:
+        if item.need == BROKE:
+            self.to_export[number] = BROKE
+        else:
+            self.unread.add(number, item)
+
+    def _share(self, window: int, item: Unread) -> None:
+        """Keeps it here and on the twins' disks."""
+        data = self.entry.held[self._keep(item)] or b""
+        self.entry.own.append(Block(window, data, stored_s=item.received_s))
 
     def hold_posts(self, source: Input, posts: Unread) -> None:
-        """Keeps them for their surplus, here and on the twins' disks."""
-        if number := self._keep(self._as_read(source, posts)):
-            self.entry.own.append(Block(POSTS, self.entry.held[number] or b"", stored_s=posts.received_s))
+        """Keeps them for their surplus."""
+        self._share(POSTS, self._as_read(source, posts))
 
     def adopt(self, block: Block) -> None:
-        """Takes the posts that a twin holds."""
+        """Takes the messages that a twin holds."""
         if isinstance(item := decoded(block.data), Unread):
             self._keep(item)
 
     def note_tick(self, source: str, tick_s: float) -> None:
-        """All of this source's messages so far reached the broker before about this time."""
+        """All of this source's messages so far reached the broker before about this time.
+
+        Those at the head of a queue were taken for new, so their times may have seemed to need a zone.
+        """
+        for number, received_s in self._untimed.pop(source, ()):
+            if received_s > tick_s + 1 and number in self.unread:
+                self._came_s[number] = tick_s
 
     def await_date(self, number: int) -> None:
         """These messages are not read again until `date_unread` or `leave_undated`."""
@@ -169,71 +223,98 @@ class Holding:
         self._unjudged.discard(number)
         if number not in self.unread:
             return
+        came_s = self._came_s.get(number)
         self.release(number, Fate.HELD_ANEW)
         for tick in np.unique(ticks).tolist():
             part = item.at(np.flatnonzero(ticks == tick).tolist(), Heard.of([]))
-            part = replace(part, tick=None if tick == NO_DATE else tick)
-            self.unread.add(self.hold(part), part.brief())
+            number = self._keep(replace(part, tick=None if tick == NO_DATE else tick))
+            if came_s:
+                self._came_s[number] = came_s
 
     def to_reread(self) -> list[int]:
-        """The held messages that were last read by other settings or lists."""
-        number, outdated, self._outdated = self._filing.lists.given.number, self._outdated, []
-        strangers = (
-            at
-            for at, each in self.unread.strangers.items()
-            if each.lists_number != number and at not in self._unjudged and each.source in self._inputs
-        )
-        return list(dict.fromkeys([*outdated, *strangers]))
+        """Some of the held messages that were last read by other settings or lists, or that twins lack."""
+        numbers = self.unread.numbers(self._is_due, AT_ONCE + len(self._unjudged) + len(self.to_export))
+        return [each for each in numbers if each not in self._unjudged and each not in self.to_export]
+
+    def _is_due(self, sort: Sort) -> bool:
+        source = self._inputs.get(sort.source)
+        if sort.is_needy:
+            return not (source and source.digest == sort.digest and sort.origin)
+        if source and source.digest != sort.digest and not sort.is_posted:
+            return True
+        return sort.lists_number != self._filing.lists.given.number
+
+    def _reader_of(self, item: Unread) -> Input | None:
+        if item.source in self._inputs:
+            return self._inputs[item.source]
+        heirs = [each for each in self._heirs if all(map(each.may_bring, set(item.topics)))]
+        heirs = [each for each in heirs if each.digest == item.digest] or (heirs if item.topics[0] else [])
+        return heirs[0] if len({each.digest for each in heirs}) == 1 else None
 
     def reread(self, number: int, item: Undated | Unread | None, now: Now) -> None:
-        """Files what they now give, apart from the sensors that they gave before."""
-        self.release(number, Fate.HELD_ANEW)
+        """Files what they now give, apart from the readings that they gave before."""
         if not isinstance(item, Unread):
+            self.release(number, Fate.DAMAGED)
             return
-        source = self._inputs[item.source]
+        if not (source := self._reader_of(item)):
+            self.to_export[number] = NO_SOURCE
+            return
+        if came_s := self._came_s.get(number):
+            item = replace(item, received_s=came_s, digest="")
+        self.release(number, Fate.HELD_ANEW)
+        if item.need and not item.origin and (item.source, item.digest) == (source.name, source.digest):
+            self._share(NEEDS, replace(item, origin=self._own_name))
+            return
         outcome = source.read(item.topics, item.payloads, item.received_s, item.retained)
         if outcome.count < len(item.topics):
             rest = item.at(list(range(outcome.count, len(item.topics))), Heard.of([]))
-            self.unread.add(number := self.hold(rest), rest.brief())
-            self._outdated.append(number)
+            self._keep(replace(rest, lists_number=-1))
             item = item.at(list(range(outcome.count)), Heard.of([]))
-        outcome.heard = item.news_in(outcome.heard)
-        outcome.ambiguous = [row for row in outcome.ambiguous if row[1] not in item.taken[row[0]]]
+        self._file_news(source, item, outcome, now)
+
+    def _file_news(self, source: Input, item: Unread, outcome: Outcome, now: Now) -> None:
+        given, size, received_ms = outcome.given, len(outcome.heard.key), round(1000 * item.received_s)
+        is_new, is_doubtful = item.news_in(given)
+        outcome.heard = outcome.heard.at(is_new[:size])
+        outcome.ambiguous = list(compress(outcome.ambiguous, is_new[size:].tolist()))
+        self.withhold((doubtful := given.at(is_doubtful)).timed(received_ms))
+        item = item.at(places := list(range(len(item.topics))), doubtful)
         timeless = self.file_dated(outcome, now)
         if item.posted_ms:
             has_time = (times_ms := np.array(item.posted_ms))[timeless.message] > 0
             self.file(timeless.at(has_time).timed(times_ms), now)
-            self.withhold(timeless.at(~has_time).timed(round(1000 * item.received_s)))
-            self._keep(self._as_read(source, item.at(list(range(len(times_ms))), outcome.given)))
+            self.withhold(timeless.at(~has_time).timed(received_ms))
+            self._keep(self._as_read(source, item.at(places, outcome.given)))
             return
         if item.tick is not None:
             self.file(timeless.timed(item.tick * TICK_MS), now)
         elif not item.is_covered:
-            self.withhold(timeless.timed(round(1000 * item.received_s)))
+            self.withhold(timeless.timed(received_ms))
         if item.need:  # A mistyped setting must not use a message up.
-            for at in outcome.problems.keys() - set(outcome.heard.message.tolist()):
+            for at in (
+                outcome.problems.keys() - set(given.message[is_new | is_doubtful].tolist()) - outcome.broken
+            ):
                 outcome.unsettled.setdefault(at, item.need)
         self.hold_unread(source, item, outcome)
 
-    def forget_unread(self, confirmed_s: float, now: Now) -> None:
+    def forget_unread(self, confirmed_s: float) -> None:
         """The lists were the newest at `confirmed_s`, so no other can have a device's earlier messages."""
-        lists = self._filing.lists.given
-        oldest_s = now.wall_s - DAY_S * lists.terms[-1].lateness_days if now.is_proved else -math.inf
-        for number, each in list(self.unread.strangers.items()):
-            is_read = each.lists_number == lists.number or each.source not in self._inputs
-            if is_read and each.received_s < confirmed_s:
-                self.release(number, Fate.SPENT)
-        messages, number, last_s = self._let_go
-        if messages and number != lists.number:
-            self._filing.tally.losses.add(OVERFLOWED, "they may have had values of a new kind", messages)
-        if messages and (number != lists.number or last_s < confirmed_s):
-            self._note_let_go(LetGo())
-        for number, each in list(
-            takewhile(lambda pair: pair[1].received_s < oldest_s, self.unread.needy.items())
+        for number in self.unread.numbers(
+            lambda e: not (e.is_needy or self._is_due(e)), AT_ONCE, confirmed_s
         ):
             self.release(number, Fate.SPENT)
-            self._filing.tally.losses.add(NO_ROOM, each.need, each.messages)
+
+    def expire(self, oldest_s: float) -> None:
+        """Chooses for export what came before this time and needs a setting, and what has no room."""
+        self.to_export |= dict.fromkeys(self.unread.numbers(lambda e: e.is_needy, AT_ONCE, oldest_s), TOO_OLD)
+        if (excess := len(self.unread) - ITEMS_MAX) > 0:
+            oldest = self.unread.numbers(lambda _: True, min(excess, AT_ONCE))
+            self.to_export = dict.fromkeys(oldest, NO_ROOM) | self.to_export
 
     def read_until_s(self, confirmed_s: float) -> float:
         """The messages from before this time have been read by lists that were confirmed after them."""
-        return min([confirmed_s, *(each.received_s for each in self.unread.strangers.values())])
+        return min(confirmed_s, self.unread.oldest_s(lambda each: not each.is_needy))
+
+    def uncopied_since_s(self, source: str) -> float:
+        """When the first of this broker's held messages came that the twins have not been sent."""
+        return self.unread.oldest_s(lambda each: each.source == source and not each.origin)

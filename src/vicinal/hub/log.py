@@ -30,6 +30,8 @@ POSTS = -2
 """That of the blocks which take held posts to the twins. Their `stored_s` is when those came."""
 DATES = -3
 """That of the blocks which hold the dates of MQTT messages. Their `stored_s` is when they were made."""
+NEEDS = -4
+"""As `POSTS`, for the MQTT messages that wait for a setting."""
 PAGE_BYTES, PAGE_ROWS = 1 << 20, 512
 RUNS_KEPT = 256
 _SCHEMA = f"""

@@ -10,19 +10,21 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
+from paho.mqtt.client import topic_matches_sub
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.frames import FrameMemory
-from vicinal.gateway.inputs.missing_kinds import MissingKinds
 from vicinal.gateway.inputs.parsers import Parser, parser_of
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading
 from vicinal.gateway.inputs.receiver import MISSING_KIND, REFUSED, UNREADABLE
-from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings
+from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings, topic_of
 from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.lists import KIND_MASK, Lists
+from vicinal.hub.missing_kinds import FleetKinds
 from vicinal.hub.readings import Heard
 from vicinal.hub.templates import Templates, has_surplus, subject_of
+from vicinal.site import paths
 
 UNLISTED = "times a message named a device that is not on the hubs' list"
 ELSEWHEN = "times a message had readings from when its device was not on the hubs' list"
@@ -91,7 +93,9 @@ class Input:
         self.digest = hashlib.blake2b(
             msgspec.json.encode(payload_settings(settings)), digest_size=8
         ).hexdigest()
-        self._counters, self._missing = Counters({}), MissingKinds([])
+        self._counters, self._missing = Counters({}), FleetKinds()
+        self._is_common = True
+        """Whether the last message that was parsed would be as sound from any device of its kinds."""
         self._bad, self.deadline = 0, Deadline()
 
     def follow(self, lists: Lists) -> None:
@@ -100,7 +104,17 @@ class Input:
         self._parser: Parser = parser_of(settings, lists.kinds, self._frames, period_s, self._counters)
         prober = parser_of(settings, lists.kinds, FrameMemory(), period_s, Counters({}))
         self._lists, self._templates = lists, Templates(prober, lists, settings)
+        self._doubted = np.zeros(len(lists.device_keys), bool)
+        """By `Lists.numbers`, the devices of `FleetKinds.doubted`."""
+        for device in self._missing.doubted:
+            self._mark(device)
         self._tally.losses.retract(UNLISTED, lambda name: bool(lists.sensors.owner(name)))
+
+    def may_bring(self, topic: str) -> bool:
+        """A post's topic is empty."""
+        if isinstance(self.settings, MqttSettings):
+            return bool(topic) and topic_matches_sub(topic_of(self.settings, paths.HUBS), topic)
+        return not topic
 
     def read(
         self, topics: Sequence[str], payloads: Sequence[bytes], now_s: float, retained: bool = False
@@ -135,7 +149,7 @@ class Input:
 
     def _by_templates(self, subjects: list[bytes], now_s: float) -> tuple[list[Heard], list[int], list[int]]:
         try:
-            return self._templates.read(subjects, now_s)
+            return self._templates.read(subjects, now_s, self._doubted)
         except Exception:  # As in `_parse`.
             log.exception("a message broke a template")
             self._templates.known.clear()
@@ -165,7 +179,8 @@ class Input:
 
     def _learn(self, message: Message, parsed: Parsed) -> bool:
         try:
-            return self.settings.format not in _WITH_FRAMES and self._templates.learn(message, parsed)
+            is_fit = self._is_common and self.settings.format not in _WITH_FRAMES
+            return is_fit and self._templates.learn(message, parsed)
         except Exception:  # As in `_parse`.
             log.exception("no template can be made of a message on %r", message.topic[:80])
             return False
@@ -216,14 +231,21 @@ class Input:
             outcome.surplus.add(place)
 
     def _check_kinds(self, parsed: Parsed) -> None:
-        """Devices of the same kinds are judged together, since templates keep most messages from here."""
-        for own in parsed.contents:
-            contents = own._replace(device=f"a device of {', '.join(sorted(own.listed))}")
-            for text in self._missing.check(contents):
-                advice = "check `fields` in inputs.toml, and the sensor list"
-                parsed.problems.append(f"{text}, as in {own.device!r}: {advice}")
+        self._is_common = True
+        for contents in parsed.contents:
+            was_doubted = contents.device in self._missing.doubted
+            texts, is_common = self._missing.check(contents)
+            self._is_common &= is_common
+            for text in texts:
+                parsed.problems.append(f"{text}: check `fields` in inputs.toml, and the sensor list")
                 self._tally.losses.add(MISSING_KIND, text)
+            if texts or was_doubted:
+                self._mark(contents.device)
             self._tally.losses.retract(MISSING_KIND, contents.ends_doubt)
+
+    def _mark(self, device: str) -> None:
+        if (at := self._lists.numbers.get(device.encode(errors="surrogatepass"))) is not None:
+            self._doubted[at] = device in self._missing.doubted
 
     def _count_problems(self, message: Message, parsed: Parsed) -> None:
         where, worst = (

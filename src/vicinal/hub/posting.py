@@ -1,5 +1,6 @@
 """Takes devices' posts, and answers each once its readings are on two disks. Decisions only."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -35,6 +36,8 @@ class Post:
     tag: int = 0
     """See `claims.tag_of`."""
     may_have_waited: bool = False
+    queued_s: float = math.inf
+    """By `Now.awake_s`."""
     proposed_ms: int = 0
     witnessed_ms: int = 0
     """The time that most nodes have for its key, if they were asked."""
@@ -120,10 +123,7 @@ class Posting:
 
     def _file(self, heard: Heard, problems: dict[int, list[str]], posts: int, now: Now) -> list[int]:
         """Adds to the posts' `problems`, and returns how many readings each has."""
-        filed = self._filing.file(heard, now)
-        self._holding.entry.own += filed.blocks
-        self._holding.withhold(filed.uncounted)
-        for at, texts in self._filing.problems(heard, filed.causes).items():
+        for at, texts in self._filing.problems(heard, self._holding.file(heard, now)).items():
             problems.setdefault(at, []).extend(texts)
         counts: list[int] = np.bincount(heard.message, minlength=posts).tolist()
         return counts

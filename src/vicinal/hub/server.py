@@ -8,6 +8,7 @@ import struct
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import NamedTuple, Protocol, cast
@@ -24,6 +25,7 @@ from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX
 from vicinal.gateway.inputs.receiver import REFUSED
 from vicinal.gateway.inputs.settings import Inputs, PostSettings
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.admission import SMALL_BYTES, TOO_MANY
 from vicinal.hub.claims import tag_of
 from vicinal.hub.core import heading
 from vicinal.hub.posting import Post
@@ -33,6 +35,7 @@ PAGES = b"/healthz", b"/readyz", b"/safe-to-stop", b"/metrics"
 HEAD_BYTES_MAX = 16 << 10
 PIPELINED_MAX = 256
 CONNECTIONS_MAX = 60_000
+ARRIVING_BYTES_MAX = 64 << 20
 LINGER_S = 2.0
 """After a refusal it reads on for this long, so that a client which is still sending gets the answer."""
 _LAST_DATA_RECV = struct.Struct("=52xI")
@@ -53,6 +56,13 @@ class Owner(Protocol):
 
     def take(self, post: Post, waited_s: float, unseen_s: float) -> None:
         """It came at least `waited_s` ago. If more followed it, it may have come up to `unseen_s` ago."""
+
+
+@dataclass
+class _Arriving:
+    """The bytes of all bodies that have come in part."""
+
+    size: int = 0
 
 
 class _Endpoint(NamedTuple):
@@ -94,7 +104,12 @@ class _Caller(asyncio.Protocol):
     """One connection. Its answers go out in the order of its requests."""
 
     def __init__(
-        self, owner: Owner, endpoints: dict[bytes, _Endpoint], connections: Connections, tasks: Background
+        self,
+        owner: Owner,
+        endpoints: dict[bytes, _Endpoint],
+        connections: Connections,
+        tasks: Background,
+        arriving: _Arriving,
     ) -> None:
         self._owner, self._endpoints, self._connections, self._tasks = owner, endpoints, connections, tasks
         self._parser = httptools.HttpRequestParser(self)
@@ -104,6 +119,7 @@ class _Caller(asyncio.Protocol):
         self._room, self._read_s = HEAD_BYTES_MAX, -math.inf
         self._posts: list[Post] = []
         """Those in the bytes that are being parsed."""
+        self._arriving, self._body, self._size = arriving, list[bytes](), 0
         self.on_message_begin()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -111,6 +127,7 @@ class _Caller(asyncio.Protocol):
         self._use = self._connections.of(transport)
 
     def connection_lost(self, _error: Exception | None) -> None:
+        self._take_body()
         del self._parser  # It refers back, and so would wait for the garbage collector.
 
     def eof_received(self) -> bool:
@@ -125,8 +142,8 @@ class _Caller(asyncio.Protocol):
             return
         self._room -= len(data)
         try:
-            self._parser.feed_data(data)
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self._feed(data)
+        except httptools.HttpParserError:
             self._refuse(HTTPStatus.BAD_REQUEST, "this is not a plain HTTP/1.1 request")
         self._hand_over()
         if self._room < 0:
@@ -134,6 +151,23 @@ class _Caller(asyncio.Protocol):
         elif len(self._answers) >= PIPELINED_MAX and not self._transport.is_closing():
             self._is_held = True
             self._transport.pause_reading()
+
+    def _feed(self, data: bytes) -> None:
+        """The parser skips the body of a request that offers another protocol, such as HTTP/2.
+
+        A server may ignore that offer, so a new parser is given the same request without it.
+        """
+        while not self._is_ending:
+            try:
+                self._parser.feed_data(data)
+                return
+            except httptools.HttpParserUpgrade as upgrade:
+                if (method := self._parser.get_method()) == b"CONNECT":
+                    raise httptools.HttpParserError from None
+                start = b"%b %b HTTP/%b" % (method, self._url, self._parser.get_http_version().encode())
+                headers = (b"%b: %b" % each for each in self._headers.items() if each[0] != b"upgrade")
+                data = b"\r\n".join([start, *headers, b"", data[upgrade.args[0] :]])
+                self._parser = httptools.HttpRequestParser(self)
 
     def _hand_over(self) -> None:
         before_s, self._read_s = self._read_s, time.monotonic()
@@ -143,9 +177,8 @@ class _Caller(asyncio.Protocol):
             self._owner.take(post, _waited_s(self._use.socket), unseen_s)
 
     def on_message_begin(self) -> None:
-        self._url, self._size = b"", 0
+        self._url = b""
         self._headers: dict[bytes, bytes] = {}
-        self._body: list[bytes] = []
 
     def on_url(self, url: bytes) -> None:
         self._url += url
@@ -154,6 +187,8 @@ class _Caller(asyncio.Protocol):
         self._headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
+        if self._parser.should_upgrade():
+            return
         self._room = HEAD_BYTES_MAX + 2 * MESSAGE_BYTES_MAX
         self._path, _, self._query = self._url.partition(b"?")
         self._endpoint = endpoint = self._endpoints.get(self._path)
@@ -173,14 +208,24 @@ class _Caller(asyncio.Protocol):
     def on_body(self, body: bytes) -> None:
         if self._is_ending or not self._endpoint:
             return  # Only a caller that has shown the token may fill memory.
+        self._body.append(body)
         self._size += len(body)
-        if self._size <= MESSAGE_BYTES_MAX:
-            self._body.append(body)
-        else:
+        self._arriving.size += len(body)
+        if self._size > MESSAGE_BYTES_MAX:
             self._lose(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, requests.TOO_LARGE)
+        elif self._size > SMALL_BYTES and self._arriving.size > ARRIVING_BYTES_MAX:
+            self._owner.tally.counts["held_back"] += 1
+            self._refuse(HTTPStatus.TOO_MANY_REQUESTS, TOO_MANY)
+
+    def _take_body(self) -> list[bytes]:
+        self._arriving.size -= self._size
+        parts, self._body, self._size = self._body, [], 0
+        return parts
 
     def on_message_complete(self) -> None:
-        self._room = HEAD_BYTES_MAX
+        if self._parser.should_upgrade():
+            return
+        self._room, parts = HEAD_BYTES_MAX, self._take_body()
         if self._is_ending:
             return
         if not self._endpoint:
@@ -188,7 +233,7 @@ class _Caller(asyncio.Protocol):
             self._is_ending = not self._parser.should_keep_alive()
             self._tasks.attempt(self._show(self._path, self._parser.get_method(), page))
             return
-        body, source = b"".join(self._body), self._endpoint.source
+        body, source = b"".join(parts), self._endpoint.source
         try:
             if encoding := self._headers.get(b"content-encoding"):
                 body = requests.inflated(body, encoding.decode("latin-1"))
@@ -219,6 +264,7 @@ class _Caller(asyncio.Protocol):
     def _refuse(self, status: int, problem: str) -> None:
         if not self._is_ending:
             self._is_ending, self._is_refused = True, True
+            self._take_body()
             self._answers.append([_fitted(_answer(status, 0, problem), self._parser.get_method())])
             self._flush()
 
@@ -272,7 +318,7 @@ async def serve(owner: Owner, inputs: Inputs, host: str, port: int) -> None:
         except OSError as error:
             raise InputError(f"cannot serve HTTP on {authority(host, port)}: {error}") from None
         async with Background() as background:
-            caller = partial(_Caller, owner, endpoints, connections, background)
+            caller = partial(_Caller, owner, endpoints, connections, background, _Arriving())
             for listener in sockets:
                 background.spawn(connections.accept(listener, caller, tls))
             await asyncio.Event().wait()

@@ -5,6 +5,7 @@ import logging
 import re
 import signal
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
@@ -23,7 +24,7 @@ from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub import log as logs
 from vicinal.hub.clock import HubClock
 from vicinal.hub.core import HubCore, Identity
-from vicinal.hub.lists import Lists
+from vicinal.hub.lists import Lists, device_key
 from vicinal.hub.metrics import metrics_text
 from vicinal.hub.nodes import Nodes
 from vicinal.hub.posting import SHUT_OUT, Post
@@ -35,7 +36,10 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.input_secrets import make_secrets
 
 REOPEN_S, ASKING_S = 2.0, 1.5
-POSTS_WAITING_MAX = 20_000
+HUNG_S = 5.0
+"""A hub whose commit has taken this long takes no posts until that ends."""
+LISTS_RETRY_S = 5.0
+FORMER_IDS_MAX = 100_000
 SETTLING_S = 10.0
 """After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
 LOST_LOG = "times the log was damaged, and was begun anew from any twin's"
@@ -54,7 +58,7 @@ class Hub:
         self._closed = "it is starting"
         """Why it is not running."""
         self._stopping, self._began_s = asyncio.Event(), time.monotonic()
-        self._fit_s = 0.0
+        self._fit_s, self._lists_trouble = 0.0, ""
         self._status = Batch(file.name, 0.0, [])
 
     def stop(self) -> None:
@@ -71,6 +75,8 @@ class Hub:
             self._uplink = Uplink(self._nodes, self._clock, self.tally, self.notices, lambda: self._status)
             self._losses: Memo[Saved] = Memo(self._data_dir / "losses", Saved, self.notices)
             self.tally.losses.restore(self._losses.read() or [])
+            self._former: Memo[list[str]] = Memo(self._data_dir / "former-devices", list[str], self.notices)
+            self._former_ids = {device_key(each): each for each in self._former.read() or ()}
             try:
                 await together(self._work(), serve(self, self._inputs, self._host, self._file.own.port))
             finally:
@@ -82,8 +88,13 @@ class Hub:
             return
         async with Background() as tasks:
             tasks.spawn(self._uplink.run())
+            terms = self._nodes.lists.terms
             await self._await_newest_lists()
-            self._lists = await asyncio.to_thread(self._index_lists)
+            groups = (
+                group for term in terms if terms is not self._nodes.lists.terms for group in term.groups
+            )
+            before = (device for group in groups for device in group.roster.sensors)
+            self._lists = await asyncio.to_thread(self._index_lists, before)
             tasks.spawn(self._follow_lists())
             tasks.spawn(self._keep_status())
             await self._keep_running()
@@ -98,27 +109,41 @@ class Hub:
                     return
             await asyncio.sleep(0.02)
 
-    def _index_lists(self) -> Lists:
+    def _index_lists(self, before: Iterable[str]) -> Lists:
+        """It saves those of the ids from `before` that these lists lack, to name their readings by."""
         lists = Lists(self._nodes.lists, self._file.timing)
         for window in (self._file.timing.window_at(time.time()), lists.given.terms[-1].first_window):
             lists.index_at(window)
+        if gone := {device_key(each): each for each in before if each not in lists.keys}:
+            self._former_ids |= gone
+            self._former.write(list(self._former_ids.values())[-FORMER_IDS_MAX:])
         return lists
 
     async def _follow_lists(self) -> None:
         while True:
             try:
-                given = await self._uplink.refresh()
-                if given.terms is self._lists.given.terms:
-                    self._lists.given = given
-                else:
-                    lists = await asyncio.to_thread(self._index_lists)
-                    if self.running:
-                        self.running.core.follow(lists)
-                    self._lists = lists
+                if not (self._lists_trouble and self._uplink.ahead.empty()):
+                    await self._uplink.refresh()
+                await self._take_up_lists()
+                self._lists_trouble = ""
                 self.notices.withdraw("lists")
-            except (Unavailable, InputError) as error:
+            except Unavailable as error:
                 self.notices.tell("lists", f"carrying on with an old sensor list: {error}")
                 await asyncio.sleep(1)
+            except Exception as error:  # Twins get the same lists, so they must stop neither.
+                if not (self._lists_trouble or isinstance(error, InputError)):
+                    log.exception("cannot take up the new sensor list")
+                self._lists_trouble = f"it cannot take up the new sensor list: {error}"
+                await asyncio.sleep(LISTS_RETRY_S)
+
+    async def _take_up_lists(self) -> None:
+        if (given := self._nodes.lists).terms is self._lists.given.terms:
+            self._lists.given = given
+            return
+        lists = await asyncio.to_thread(self._index_lists, self._lists.keys)
+        if self.running:
+            self.running.core.follow(lists)
+        self._lists = lists
 
     async def _keep_running(self) -> None:
         path = self._data_dir / logs.NAME
@@ -148,6 +173,7 @@ class Hub:
             self.running = Running(
                 file, self._inputs, core, own_log, self._clock, self._nodes, self._uplink, self._data_dir
             )
+            self.running.upkeep.former_ids = self._former_ids
             await self.running.run(self._host)
         finally:
             if self.running:
@@ -156,24 +182,31 @@ class Hub:
             await asyncio.shield(asyncio.to_thread(own_log.close))
 
     def take(self, post: Post, waited_s: float, unseen_s: float) -> None:
-        if not self.running or self._stopping.is_set():
-            why = "it is stopping" if self._stopping.is_set() else self._closed
+        if (why := self._closure()) or not self.running:
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [f"the hub takes nothing, as {why}; send it again"])
         elif self._uplink.is_shut_out and self.running.is_alone:
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [SHUT_OUT])
-        elif (posting := self.running.core.posting).queued >= POSTS_WAITING_MAX:
-            self.tally.counts["held_back"] += 1
-            post.reply(HTTPStatus.TOO_MANY_REQUESTS, 0, ["too many posts wait; send this again later"])
         else:
             post.came_s = self._clock.wall_s() - waited_s
             post.may_have_waited = self._clock.may_have_waited(waited_s, unseen_s)
-            posting.waiting.append(post)
+            self.running.core.admission.offer(post, self._clock.awake_s)
             self.running.wake()
+
+    def _closure(self) -> str:
+        """Why it takes no post at all."""
+        if self._stopping.is_set():
+            return "it is stopping"
+        if not self.running:
+            return self._closed
+        core = self.running.core
+        if core.unsynced is not None and (hung_s := self._clock.awake_s - core.sealed_s) > HUNG_S:
+            return f"its disk has not finished a write in {hung_s:,.0f} s"
+        return ""
 
     def unready(self) -> str:
         """Why devices should post to another hub."""
-        if not self.running or self._stopping.is_set():
-            return "it is stopping" if self._stopping.is_set() else self._closed
+        if (why := self._closure()) or not self.running:
+            return why
         if self._uplink.is_shut_out:
             return "the nodes refuse its token; renew its bundle"
         if not self.running.core.is_ready(now := self.running.now()):
@@ -210,6 +243,10 @@ class Hub:
             troubles.append(f"the nodes keep failing to store its reports: {self._uplink.last_error}")
         if differing := core.differing_inputs(now):
             troubles.append(f"{', '.join(differing)} has another inputs.toml; restart each hub with the same")
+        troubles += filter(
+            None,
+            [self._lists_trouble, running.upkeep.trouble, self._closure() if not core.is_stopping else ""],
+        )
         return troubles + core.holding.unread.needs()
 
     async def _keep_status(self) -> None:
@@ -237,6 +274,7 @@ class Hub:
             )
             if self.running:
                 self.running.mirror.hang_up(only_revoked=True)
+                self.running.core.admission.shed(self.running.now().awake_s)
             if saved != (losses := self.tally.losses.saved()):
                 await asyncio.to_thread(self._losses.write, saved := losses)
             await asyncio.sleep(0.5)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.hints.signs import TELLING_NUMBERS
 from vicinal.core.quantities.kinds import KindSpec
@@ -75,7 +75,9 @@ class Template:
     """See `has_surplus`. It is the same for all its messages, which have the same fields and kinds."""
     hits: float = 0.0
 
-    def read(self, subjects: list[bytes], lists: Lists, now_s: float) -> tuple[Heard, Ints] | None:
+    def read(
+        self, subjects: list[bytes], lists: Lists, now_s: float, barred: Bools | None = None
+    ) -> tuple[Heard, Ints] | None:
         """The readings of the messages that it accepts, and those messages' places."""
         matches = list(map(self.match, subjects))
         if not (places := list(compress(range(len(matches)), matches))):
@@ -89,6 +91,8 @@ class Template:
         good &= (times_s >= now_s - PAST_S) & (
             1000 * (times_s + self.later_s.min()) > lists.since_ms[devices]
         )
+        if barred is not None:
+            good &= ~barred[devices]
         taken, size = np.array(places)[good], len(self.codes)
         if self.time is None:
             times_s[:] = 0
@@ -135,14 +139,17 @@ class Templates:
         self.known: list[Template] = []
         self._credit = float(FIRST_PROBES)
 
-    def read(self, subjects: list[bytes], now_s: float) -> tuple[list[Heard], list[int], list[int]]:
+    def read(
+        self, subjects: list[bytes], now_s: float, barred: Bools | None = None
+    ) -> tuple[list[Heard], list[int], list[int]]:
         """What the templates make of these messages, and two lists of places.
 
         The first has the messages with a surplus, and the second those that no template accepts.
+        They accept none of the devices that are `barred`, by `Lists.numbers`.
         """
         parts, surplus, left = [], [], np.arange(len(subjects))
         for template in self.known:
-            if subjects and (found := template.read(subjects, self._lists, now_s)):
+            if subjects and (found := template.read(subjects, self._lists, now_s, barred)):
                 heard, taken = found
                 parts.append(heard._replace(message=left[heard.message]))
                 if template.has_surplus:

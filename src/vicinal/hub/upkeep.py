@@ -1,41 +1,52 @@
 """What a hub does beside its rounds: it reports windows, obeys the nodes' orders, and keeps its log tidy."""
 
 import asyncio
+import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
 
 from vicinal.aio import Background, Signal
+from vicinal.core.errors import Damaged
 from vicinal.core.reports.post_keys import MEMORY_S
-from vicinal.core.timing import FOREVER, HOUR_S
-from vicinal.gateway.spool.uncounted import Uncounted
-from vicinal.hub import claims
+from vicinal.core.timing import FOREVER, HOUR_S, Timing
+from vicinal.hub import claims, retention
 from vicinal.hub.agenda import Task
 from vicinal.hub.agreement import RECORDS_KEPT_S
 from vicinal.hub.core import HubCore
+from vicinal.hub.exports import UNREAD, Exports
 from vicinal.hub.filing import Now
-from vicinal.hub.held import decoded
+from vicinal.hub.held import Unread, decoded
 from vicinal.hub.holding import Fate
-from vicinal.hub.log import CLAIMS, DATES, POSTS, Cursor, Log
+from vicinal.hub.lists import KIND_MASK
+from vicinal.hub.log import CLAIMS, DATES, NEEDS, POSTS, Cursor, Log
 from vicinal.hub.parsing import READING_S_MAX
 from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
 from vicinal.hub.uplink import Uplink
 from vicinal.hub.withholding import never_counted
-from vicinal.site.files import sync
 
 CHORES_S = 1.0
 SPARE_BYTES = 2 << 30
 """The log drops its oldest windows to leave this much of its disk free, or a quarter of its own size."""
 KEPT_S_MIN = HOUR_S
+NOTED_S, REREADING_S = 60.0, 3.0
 ORDERS_KEPT = 64
 WITHHELD = "readings are only in uncounted.csv, as no hub could date them"
-UNLISTED = "readings were dropped because the list of their window lacks their sensors"
+UNLISTED = "readings are only in uncounted.csv, as the list of their window lacks their sensors"
+EXPIRED = "readings are only in uncounted.csv, as the nodes did not get them within lateness_days"
+EXPORTED = f"messages are only in {UNREAD}"
+BROKEN = "times a hub's work failed, and its log has the cause"
 DAMAGED = "blocks of the log were damaged, and are being copied again from any twin"
 NO_SPACE = "the disk is nearly full, so the oldest windows have left the log, and can take no late readings"
+
+log = logging.getLogger("vicinal.hub")
 
 
 class Upkeep:
@@ -44,13 +55,18 @@ class Upkeep:
     ) -> None:
         """`rounds` fires after each commit."""
         self._core, self._log, self._uplink, self._now, self._rounds = core, log, uplink, now, rounds
-        self._reporter, self._unsynced = (
-            Reporter(log, core.own.site, core.timing, bool(core.twins)),
-            set[Path](),
-        )
-        self._uncounted = Uncounted(data_dir, self._unsynced.update)
+        self._reporter = Reporter(log, core.own.site, core.timing, bool(core.twins))
+        self._exports, self._exporting = Exports(data_dir), asyncio.Lock()
+        self.trouble = ""
+        """Why it cannot export what does not count. That then stays in the log."""
+        self._noted_s = log.note(retention.NOTE, float, 0.0)
+        self._sure = retention.SureTime(self._noted_s, now().awake_s)
+        self._given_up = range(*log.note("given up", tuple[int, int], (0, 0)))
+        """The windows whose readings were not sent, as they seemed too old. The clock may have been wrong."""
+        self.former_ids: dict[int, str] = {}
+        """By `device_key`, the devices that only earlier lists had."""
         self._obeyed = log.note("orders", list[tuple[float, ...]], [])
-        self._tasks = Background()
+        self._tasks, self._broken = Background(), set[str]()
         self.on_damage: Callable[[], None] = lambda: None
         self.delay_s = math.nan
         """From the last live window's close until its reports were stored."""
@@ -62,11 +78,22 @@ class Upkeep:
                 await self.do_chores()
 
     async def do_chores(self) -> None:
-        await self._obey()
-        await self._empty_future()
-        await self._withhold()
-        await self._reread()
-        await self._trim()
+        for chore in self._obey, self._empty_future, self._withhold, self._reread, self._export, self._trim:
+            with self._guarding(chore.__name__):
+                await chore()
+
+    @contextmanager
+    def _guarding(self, work: str) -> Iterator[None]:
+        """Twins have the same data, so a bug that stopped one hub would stop both, at every start."""
+        try:
+            yield
+        except (OSError, Damaged):
+            raise
+        except Exception:
+            if work not in self._broken:
+                log.exception("%s failed", work)
+            self._broken.add(work)
+            self._core.tally.losses.add(BROKEN, work)
 
     def start_tasks(self, now: Now) -> None:
         agenda = self._core.agenda
@@ -76,7 +103,8 @@ class Upkeep:
             self._tasks.spawn(self._merge(window))
 
     async def _merge(self, window: int) -> None:
-        await asyncio.to_thread(self._merge_claims if window == CLAIMS else self._reporter.merge, window)
+        with self._guarding("merging"):
+            await asyncio.to_thread(self._merge_claims if window == CLAIMS else self._reporter.merge, window)
         self._core.agenda.merged(window)
 
     def _merge_claims(self, window: int) -> None:
@@ -84,6 +112,13 @@ class Upkeep:
             self._log.replace(loose, [claims.merged(list(loose.values()))], [])
 
     async def _report(self, task: Task) -> None:
+        """A window on which this raises stays owed, and the others go on."""
+        with self._guarding("reporting"):
+            await self._deliver(task)
+            return
+        self._core.agenda.done(task, True, False, CHORES_S, self._now().awake_s)
+
+    async def _deliver(self, task: Task) -> None:
         core, began_s = self._core, time.monotonic()
         lists = core.filing.lists
         job = await asyncio.to_thread(
@@ -94,11 +129,9 @@ class Upkeep:
         failed, is_outdated = result.failed.copy(), result.is_outdated
         if task.is_live and not failed:
             self.delay_s = time.time() - core.timing.close_s(task.window)
-        if is_outdated or not result.stored_s:
+        if is_outdated or not result.stored_s or not await self._export_unlisted(job):
             failed.add(NO_GROUP)
-        elif len(job.unlisted):
-            core.tally.losses.add(UNLISTED, lists.name_of(job.unlisted.item(0)), len(job.unlisted))
-        if failed and self._is_past_lateness(job):
+        if failed and await self._give_up(job, failed):
             failed.clear()
         if job.conflicts:
             core.filing.count("conflicts", np.array(job.conflicts))
@@ -109,13 +142,39 @@ class Upkeep:
             is_outdated = await self._are_lists_replaced(job)
         core.agenda.done(task, is_owed, is_outdated, work_s, self._now().awake_s)
 
-    def _is_past_lateness(self, job: Job) -> bool:
-        """The nodes will never take such a window."""
-        filing, now = self._core.filing, self._now()
-        if now.is_proved and job.window < filing.oldest(now) - 1 and len(job.fresh.key):
-            filing.count("too_old", job.fresh.key)
+    async def _export_unlisted(self, job: Job) -> bool:
+        if not len(job.unlisted):
             return True
-        return False
+        return await self._export_readings(_readings_of(job, [NO_GROUP], self._core.timing), UNLISTED)
+
+    def _oldest(self) -> int:
+        """The first window that the nodes take, as far as a proved clock shows."""
+        return self._core.filing.oldest(now) if (now := self._now()).is_proved else 0
+
+    async def _give_up(self, job: Job, failed: Collection[int]) -> bool:
+        """Exports the readings that were not stored, if the nodes no longer take their window."""
+        if job.window >= self._oldest() - 1:
+            return False
+        if not await self._export_readings(_readings_of(job, failed, self._core.timing), EXPIRED):
+            return False
+        self._note_given_up(range(job.window, job.window + 1))
+        await self._after_commit()
+        return True
+
+    def _note_given_up(self, windows: range) -> None:
+        if windows:
+            before = self._given_up or windows
+            self._set_given_up(range(min(before.start, windows.start), max(before.stop, windows.stop)))
+
+    def _set_given_up(self, windows: range) -> None:
+        self._given_up, self._core.holding.entry.notes["given up"] = windows, (windows.start, windows.stop)
+
+    async def _take_up_again(self, oldest: int) -> None:
+        """Windows that were given up are owed again, once a clock that was ahead has been set."""
+        if windows := range(max(self._given_up.start, oldest), self._given_up.stop):
+            await asyncio.to_thread(self._log.owe_again, 0.0, windows)
+            self._core.agenda.add(await asyncio.to_thread(self._log.owed_windows), self._now().awake_s)
+            self._set_given_up(range(self._given_up.start, windows.start))
 
     async def _are_lists_replaced(self, job: Job) -> bool:
         for _ in range(100):
@@ -132,7 +191,10 @@ class Upkeep:
         }
         orders |= {each: (0.0, range(*each[1:])) for each in self._uplink.retractions}
         for order in [each for each in orders if each not in self._obeyed]:
-            await asyncio.to_thread(self._log.owe_again, *orders[order])
+            since_s, windows = orders[order]
+            first = max(windows.start, self._oldest())
+            self._note_given_up(range(windows.start, min(first, windows.stop)))
+            await asyncio.to_thread(self._log.owe_again, since_s, range(first, windows.stop))
             core.agenda.add(await asyncio.to_thread(self._log.owed_windows), self._now().awake_s)
             self._obeyed = [*self._obeyed[-ORDERS_KEPT - len(orders) :], order]
             core.streams.entry.notes["orders"] = self._obeyed
@@ -153,7 +215,8 @@ class Upkeep:
             core.filing.floor = core.streams.entry.notes["floor"] = core.timing.window_at(now.wall_s)
         for window in await asyncio.to_thread(self._log.windows_in, range(present + 3, FOREVER)):
             ids, readings = await asyncio.to_thread(self._reporter.everything_in, window)
-            await asyncio.to_thread(self._keep_uncounted, readings.heard(1000 * core.timing.start_s(window)))
+            if not await self._export_readings(readings.heard(1000 * core.timing.start_s(window)), ""):
+                return
             await asyncio.to_thread(self._log.replace, ids, [], [])
             core.agenda.forget(window)
             if len(readings.key):
@@ -166,42 +229,76 @@ class Upkeep:
             await self._rounds.wait(CHORES_S)
 
     async def _withhold(self) -> None:
-        core = self._core
-        numbers, core.holding.to_withhold = core.holding.to_withhold, []
-        if not numbers:
+        core, numbers = self._core, self._core.holding.to_withhold
+        if not (left := len(numbers)):
             return
         await self._after_commit()
-        for first in range(0, len(numbers), 256):
-            some = {number: core.streams.shifts_ms.get(number, 0) for number in numbers[first : first + 256]}
+        while left:
+            some = {number: core.streams.shifts_ms.get(number, 0) for number in numbers[: min(left, 256)]}
             heard = await asyncio.to_thread(never_counted, self._log, self._reporter, some)
-            await asyncio.to_thread(self._keep_uncounted, heard)
-            if len(heard.key):
-                core.tally.counts["withheld"] += len(heard.key)
-                core.tally.losses.add(WITHHELD, core.filing.lists.name_of(heard.key.item(0)), len(heard.key))
+            if not await self._export_readings(heard, WITHHELD):
+                return
+            core.tally.counts["withheld"] += len(heard.key)
             for number in some:
                 core.holding.release(number, Fate.EXPORTED)
+            del numbers[: min(left, 256)]
+            left = max(left - 256, 0)
 
-    def _keep_uncounted(self, heard: Heard) -> None:
-        name_of = self._core.filing.lists.name_of
-        for key, ms, value in zip(heard.key.tolist(), heard.ms.tolist(), heard.value.tolist(), strict=True):
-            if not self._uncounted.keep(name_of(key), ms / 1000, value):
-                break
-        while self._unsynced:
-            sync(self._unsynced.pop())
+    async def _export_readings(self, heard: Heard, cause: str) -> bool:
+        """Returns whether they are in uncounted.csv. If so, and given a `cause`, `status` names them."""
+        if not len(heard.key):
+            return True
+        is_written = await self._write(partial(self._exports.add_readings, heard, self._name_of))
+        if is_written and cause:
+            self._core.tally.losses.add(cause, self._name_of(heard.key.item(0)), len(heard.key))
+        return is_written
+
+    def _name_of(self, key: int) -> str:
+        name = self._core.filing.lists.name_of(key)
+        device = self.former_ids.get(key & ~KIND_MASK)
+        return f"{device}/{name.rpartition('/')[2]}" if device else name
+
+    async def _write(self, write: Callable[[], None]) -> bool:
+        try:
+            async with self._exporting:
+                await asyncio.to_thread(write)
+        except OSError as error:
+            self.trouble = f"what does not count waits in its log, as it cannot write a file ({error})"
+            return False
+        self.trouble = ""
+        return True
+
+    async def _export(self) -> None:
+        holding = self._core.holding
+        if causes := dict(holding.to_export):
+            await self._after_commit()
+        until_s = time.monotonic() + CHORES_S
+        for number, cause in causes.items():
+            if number not in holding.to_export:
+                continue
+            if not isinstance(item := decoded(await asyncio.to_thread(self._log.one_held, number)), Unread):
+                holding.release(number, Fate.DAMAGED)
+                continue
+            if not await self._write(partial(self._exports.add_messages, item, cause)):
+                return
+            self._core.tally.losses.add(EXPORTED, f"{item.source}: {cause}", len(item.topics))
+            holding.release(number, Fate.EXPORTED)
+            if time.monotonic() > until_s:
+                return
 
     async def _reread(self) -> None:
-        holding = self._core.holding
-        if numbers := holding.to_reread():
+        core, holding, until_s = self._core, self._core.holding, time.monotonic() + REREADING_S
+        while time.monotonic() < until_s and (numbers := holding.to_reread()):
             await self._after_commit()
-        for number in numbers:
-            data = await asyncio.to_thread(self._log.one_held, number)
-            self._core.deadline.set(READING_S_MAX)
-            holding.reread(number, decoded(data), self._now())
+            for number in takewhile(lambda _: time.monotonic() < until_s, numbers):
+                data = await asyncio.to_thread(self._log.one_held, number)
+                core.deadline.set(READING_S_MAX)
+                holding.reread(number, decoded(data), self._now())
         number, confirmed_s = self._uplink.confirmed
-        is_current = number == self._core.filing.lists.given.number
-        until_s = confirmed_s - CHORES_S if is_current else -math.inf
-        holding.forget_unread(until_s, self._now())
-        await asyncio.to_thread(self._log.forget_older, POSTS, holding.read_until_s(until_s))
+        read_s = confirmed_s - CHORES_S if number == core.filing.lists.given.number else -math.inf
+        holding.forget_unread(read_s)
+        await asyncio.to_thread(self._log.forget_older, POSTS, holding.read_until_s(read_s))
+        await asyncio.to_thread(self._log.forget_older, NEEDS, holding.unread.oldest_s(lambda e: e.is_needy))
 
     async def _trim(self) -> None:
         core, now = self._core, self._now()
@@ -209,9 +306,14 @@ class Upkeep:
             return
         await asyncio.to_thread(self._log.forget_older, CLAIMS, now.wall_s - MEMORY_S)
         await asyncio.to_thread(self._log.forget_older, DATES, now.wall_s - RECORDS_KEPT_S)
+        sure = self._sure.at(now)
+        if self._sure.latest_s > self._noted_s + NOTED_S:
+            self._noted_s = core.holding.entry.notes[retention.NOTE] = self._sure.latest_s
+        core.holding.expire(core.timing.start_s(core.filing.oldest(sure)))
+        await self._take_up_again(core.filing.oldest(now))
         until_s = time.monotonic() + CHORES_S
         while time.monotonic() < until_s and (oldest := await asyncio.to_thread(self._log.oldest_settled)):
-            if oldest >= core.filing.oldest(now):
+            if oldest >= core.filing.oldest(sure):
                 used, spare = await asyncio.to_thread(self._log.space)
                 if (
                     spare >= min(SPARE_BYTES, used / 4)
@@ -224,3 +326,7 @@ class Upkeep:
             if not core.agenda.is_settled(oldest):
                 return
             await asyncio.to_thread(self._log.forget, oldest)
+
+
+def _readings_of(job: Job, groups: Collection[int], timing: Timing) -> Heard:
+    return job.fresh.at(np.isin(job.owners, list(groups))).heard(1000 * timing.start_s(job.window))

@@ -75,14 +75,14 @@ class MissingKinds:
             elif new := [
                 name
                 for name in contents.unread
-                if name in names and name not in cleared and _may_be(kind, name)
+                if name in names and name not in cleared and may_be(kind, name)
             ]:
                 text = f"{contents.doubt_of(kind)} {new!r:.80}"
                 texts.append(self.doubts.setdefault(key, text))
         return texts
 
 
-def _may_be(kind: str, name: str) -> bool:
+def may_be(kind: str, name: str) -> bool:
     """A name of something else is passed over, unless it also names this kind, as `pm25_count` does."""
     if stands_for(kind, name.lower()):
         return True
