@@ -189,7 +189,7 @@ def test_a_message_that_comes_later_than_any_before_counts_once_after_a_short_ga
         second.kill()
         second.start()
     else:
-        second.connect()
+        second.break_link()
     world.run(1.3)
     second.session.add("air/x", message("d0", pm25=6))
     world.run(9)

@@ -235,7 +235,7 @@ def test_without_ticks_a_newly_listed_device_or_kind_counts_by_its_stamp():
     world = behind_an_edit()
     world.passes_ticks = False
     for hub in world.hubs.values():
-        hub.connect()
+        hub.break_link()
     world.publish("new", pm25=6, time=world.now_s)
     world.publish("d0", noise=50, time=world.now_s)
     world.run(25)
@@ -291,7 +291,7 @@ def test_without_ticks_dated_messages_count_on_time_and_the_others_are_withheld(
     world = world_of()
     world.passes_ticks = False
     for hub in world.hubs.values():
-        hub.connect()
+        hub.break_link()
     world.publish("d0", pm25=5)
     world.publish("d1", pm25=6, time=world.now_s)
     world.run(30)
@@ -343,8 +343,10 @@ def test_a_damaged_block_is_left_out_and_counted():
     hub.disk._db.execute("UPDATE blocks SET data = substr(data, 1, length(data) - 6) || 'broken'")
     hub.disk._db.execute("UPDATE blocks SET data = CAST(data AS BLOB)")
     world.publish("d1", pm25=6, time=world.now_s)
-    world.run(3)
-    assert world.means() == {("d1", 1): 6} and hub.reporter.damaged == 1
+    world.run(4)
+    assert world.means() == {("d1", 1): 6} and world.losses()[0].startswith(
+        "1 blocks of the log were damaged"
+    )
 
 
 def test_a_sample_counts_from_a_device_that_also_gives_means():

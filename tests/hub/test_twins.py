@@ -390,7 +390,7 @@ def test_a_broker_that_goes_back_to_an_old_save_has_only_what_was_never_dated_na
     senders.is_sending = False
     senders.run(1)
     for hub in world.hubs.values():
-        hub.connect()
+        hub.break_link()
         hub.session.queue.extend(saved)
     world.publish("d11", noise=60)
     world.run(10)
@@ -426,7 +426,9 @@ def test_what_no_hub_can_date_is_withheld_and_named_and_a_retained_message_needs
     hub.core.streams.take(MQTT, Delivery(["air/x"] * 2, kept, {0, 1}), hub.now)
     world.run(3)
     assert world.means() == {("d2", 0): 2} and 1000 < len(hub.uncounted) <= 1010
-    assert all("its queue may have overflowed" in each for each in world.losses()) and world.losses()
+    for each in world.hubs.values():
+        gap, withheld = sorted(each.tally.losses.current(), key=len, reverse=True)
+        assert "its queue overflowed" in gap and "only in uncounted.csv" in withheld
 
 
 def test_messages_that_a_broker_gives_hubs_in_different_orders_count_once_through_a_cut_and_a_wipe():

@@ -18,6 +18,7 @@ FIRST = TIMING.window_at(START_S)
 @pytest.fixture
 def world():
     world = World(lists_of(TIMING, (0, [roster("a", ["d0", "d1"])])), hubs=1)
+    world.hubs["h1"].does_chores = False
     for _ in range(4):
         world.run(2)
         world.publish("d0", pm25=5, time=world.now_s - 1)

@@ -1,11 +1,18 @@
 """Hubs' real cores, logs and reports, on a virtual clock, with a broker and nodes that a test controls."""
 
+import csv
 import json
+import math
+import shutil
+import tempfile
 from collections import deque
+from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from tests.hub.simulated_broker import Broker, Queue, SteppedLoop
+from vicinal.aio import Signal
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.reports.post_keys import PostKeys
 from vicinal.core.reports.report import decode_report, received_counts
@@ -16,27 +23,27 @@ from vicinal.core.sensors.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import HttpSettings, Inputs, MqttSettings
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.broker import Session
 from vicinal.hub.claims import tag_of
 from vicinal.hub.core import HubCore, Identity
 from vicinal.hub.filing import Now
-from vicinal.hub.held import decoded
-from vicinal.hub.holding import Fate
 from vicinal.hub.lists import Lists
-from vicinal.hub.log import CLAIMS, Log
+from vicinal.hub.log import Log
 from vicinal.hub.posting import Post
 from vicinal.hub.readings import Readings
 from vicinal.hub.reporting import Reporter
-from vicinal.hub.streams import Delivery, tick_at
 from vicinal.hub.summary import reports_of
-from vicinal.hub.ticks import Tick
 from vicinal.hub.twins import FORMAT, Feed, Frame, Hello
-from vicinal.hub.withholding import never_counted
+from vicinal.hub.upkeep import Upkeep
+from vicinal.hub.uplink import Delivered
 
 START_S = 1_800_000_000
 STEP_S = 0.05
 MQTT, HTTP = "[mqtt]", "[http]"
 KINDS = "temperature", "pm25", "noise"
 DEVICES = [f"d{n}" for n in range(12)]
+RUNNING = []
+"""The worlds that have yet to be closed."""
 
 
 def roster(group, devices, kinds=KINDS, traits=0):
@@ -87,24 +94,33 @@ class Nodes:
                 self.results[key] = received, int(counts[at]), float(means[at]), bool(is_exact)
 
 
-class Session:
-    """A broker's queue for one hub. What is not acknowledged comes again."""
+class SimulatedUplink:
+    def __init__(self, world):
+        self.world, self.resends, self.retractions, self.confirmed = world, set(), set(), (0, -math.inf)
 
-    def __init__(self, limit):
-        self.queue, self.in_flight, self.limit, self.is_subscribed = deque(), [], limit, False
-
-    def add(self, topic, payload):
-        if len(self.queue) < self.limit and (self.is_subscribed or not topic.startswith("air/")):
-            self.queue.append((topic, payload))
+    async def deliver(self, job, is_live):
+        if not self.world.nodes.is_up:
+            return Delivered(set(job.reports))
+        for group, body in job.reports.items():
+            self.world.nodes.take(body, job.index.groups[group].roster, self.world.now_s)
+        return Delivered(stored_s=self.world.now_s)
 
 
 class SimulatedHub:
+    """The real core, session and upkeep. The rounds and the link between twins are the simulation's."""
+
     def __init__(self, world, name):
-        self.world, self.name, self.disk = world, name, Log(None)
+        self.world, self.name, self.disk, self.inputs = world, name, Log(None), None
+        """With no `inputs` of its own, it has the world's."""
         self.core, self.is_paused, self.is_proved, self.ahead_s = None, False, True, 0.0
-        self.session, self.has_session = Session(world.queue_max), False
-        self.tally, self.notices, self.uncounted, self.awake_s = Tally(), Notices(name), [], 0.0
-        self.is_connected, self.cut_from = False, set()
+        self.session, self.is_stalled, self.packets_per_step = Queue(0), False, 10**9
+        """The broker's queue for it, and the state of its link to the broker."""
+        self.tally, self.notices, self.awake_s = Tally(), Notices(name), 0.0
+        self.loop, self.uplink, self.folder = SteppedLoop(self), SimulatedUplink(world), world.folder / name
+        self.folder.mkdir()
+        self.does_chores = True
+        """A test that does the chores itself turns this off."""
+        self.cut_from = set()
         """The twins that it does not hear."""
         self.start()
 
@@ -112,42 +128,58 @@ class SimulatedHub:
     def now(self):
         return Now(self.world.now_s + self.ahead_s, self.is_proved, self.awake_s)
 
+    @property
+    def uncounted(self):
+        """The values in its uncounted.csv."""
+        path = self.folder / "uncounted.csv"
+        return (
+            [float(row[-1]) for row in csv.reader(path.read_text().splitlines()[1:])] if path.exists() else []
+        )
+
     def start(self):
         self.disk.begin_run()
-        twins = tuple(name for name in self.world.names if name != self.name)
-        own = Identity("site", self.name, twins, "secret")
-        self.core = HubCore(
-            own, self.world.inputs, self.world.lists, self.disk, self.tally, self.notices, self.now
+        twins, inputs = (
+            tuple(name for name in self.world.names if name != self.name),
+            self.inputs or self.world.inputs,
         )
+        own = Identity("site", self.name, twins, "secret")
+        self.core = HubCore(own, inputs, self.world.lists, self.disk, self.tally, self.notices, self.now)
         self.reporter, self.stream = (
             Reporter(self.disk, "site", self.world.timing, bool(twins)),
             self.core.streams.by_name[MQTT],
         )
         self.calls, self.witnessed = {}, None
         """By the twin that feeds it: the feed, and the frames on their way."""
-        self.connect()
+        self.mqtt, self._rounds = (
+            Session(self.core, MQTT, inputs.mqtt, lambda: self.now, lambda: None),
+            Signal(),
+        )
+        self.upkeep = Upkeep(self.core, self.disk, self.uplink, self.folder, lambda: self.now, self._rounds)
+        self._do_chores, self.upkeep.do_chores = self.upkeep.do_chores, self._do_any_chores
+        self._tasks = [self.loop.create_task(each.run()) for each in (self.mqtt, self.upkeep)]
+        self._run_tasks()
 
-    def connect(self):
-        session = self.session
-        if self.is_connected:
-            self._hang_up()
-        session.queue.extendleft(reversed(session.in_flight))
-        session.in_flight, self.tick, self.opened_s = [], Tick.before_first(self.name), self.awake_s
-        self.core.streams.connected(MQTT, self.has_session, self.now)
-        if self.has_session and self.stream.ticks.latest:
-            self.stream.await_marks(self.tick.publisher, b"", self.name.encode())
-        self.stream.ticks.is_subscribed, self.has_session = session.is_subscribed, True
-        self.is_connected = True
+    async def _do_any_chores(self):
+        if self.does_chores:
+            await self._do_chores()
 
-    def _hang_up(self):
-        """The broker publishes its will."""
-        self.world.broadcast(self.stream.topic, self.name.encode())
-        self.is_connected = False
+    def _run_tasks(self):
+        self.loop.run_ready()
+        for task in self._tasks:
+            assert not task.done(), task.result()
+
+    def break_link(self):
+        """Its connections to the broker end, and it soon makes others."""
+        for link in [each for each in self.world.broker.links if each.hub is self]:
+            link.abort()
 
     def kill(self, wipe=False):
         if self.core:
             self.core.posting.refuse_all("killed")
-            self._hang_up()
+            self.break_link()
+            for task in self._tasks:
+                task.cancel()
+            self.loop.run_ready()
         self.core, self.is_paused = None, False
         for other in self.world.hubs.values():
             other.calls.pop(self.name, None)
@@ -167,9 +199,14 @@ class SimulatedHub:
     def step(self, dies_at=""):
         """One round. It may be killed before its `commit`, or before it can `tell` of that."""
         self.awake_s += STEP_S
-        self._tick()
+        if self.core.deadline.until_s > -math.inf:  # No real clock may decide anything here.
+            self.core.deadline.set(math.inf)
+        for link in [each for each in self.world.broker.links if each.hub is self]:
+            link.step()
+        self._run_tasks()
         self._read()
         core, entry = self.core, self.core.seal(self.now)
+        self.mqtt.seal()
         if dies_at == "commit":
             return self.kill()
         if entry:
@@ -177,7 +214,7 @@ class SimulatedHub:
         if dies_at == "tell":
             return self.kill()
         state = core.committed(entry, self.disk.head, self.now)
-        self.session.in_flight = []
+        self.mqtt.committed()
         for other in self.world.hubs.values():
             if other.core and (call := other.calls.get(self.name)):
                 call[1].append(msgspec.msgpack.encode(call[0].frame(entry.own, state)))
@@ -185,19 +222,8 @@ class SimulatedHub:
                     call[1].append(msgspec.msgpack.encode(call[0].catching_up(call[0].read_page(), state)))
         return self._keep_up()
 
-    def _tick(self):
-        if (
-            self.is_proved
-            and self.world.passes_ticks
-            and (number := tick_at(self.now.wall_s)) != self.tick.number
-        ):
-            self.tick = self.stream.agreement.next_tick(self.tick, number)
-            self.world.broadcast(self.stream.topic, self.tick.signed(self.stream.secret))
-        if self.stream.ticks.has_dated or self.awake_s > self.opened_s + 6:
-            self.session.is_subscribed = self.stream.ticks.is_subscribed = True
-
     def _read(self):
-        world, session = self.world, self.session
+        world = self.world
         for name in self.core.twins:
             other = world.hubs[name]
             if world.is_cut or name in self.cut_from:
@@ -208,14 +234,10 @@ class SimulatedHub:
             while name in self.calls and self.calls[name][1]:
                 frame = msgspec.msgpack.decode(self.calls[name][1].popleft(), type=Frame)
                 self.core.hear_twin(name, frame, self.now)
-        if session.queue:
-            session.in_flight = [
-                session.queue.popleft() for _ in range(min(len(session.queue), world.at_once))
-            ]
-            topics, payloads = map(list, zip(*session.in_flight, strict=True))
-            taken = self.core.streams.take(MQTT, Delivery(topics, payloads, set()), self.now)
-            session.queue.extendleft(reversed(session.in_flight[taken:]))
-            del session.in_flight[taken:]
+        self.session.send(world.at_once)
+        self.mqtt.pump(self.now)
+        while self.mqtt.has_unread and not self.core.deadline.is_past:
+            self.mqtt.pump(self.now)
 
     def _ask_witnesses(self):
         """Their answer takes some rounds, in which twins may get in touch or lose it."""
@@ -229,28 +251,10 @@ class SimulatedHub:
             self.witnessed = None
 
     def _keep_up(self):
-        core, world, streams = self.core, self.world, self.core.streams
         self._ask_witnesses()
-        while self.is_proved and core.is_ready(self.now) and (task := core.agenda.next_task(self.awake_s)):
-            job = self.reporter.job(core.filing.lists, task.window, task.is_live, self.awake_s)
-            for group, body in job.reports.items() if world.nodes.is_up else ():
-                world.nodes.take(body, job.index.groups[group].roster, world.now_s)
-            if job.conflicts:
-                core.filing.count("conflicts", np.array(job.conflicts))
-            failed, stored_s = ((), world.now_s) if world.nodes.is_up else (job.reports, 0.0)
-            streams.entry.own += job.verdicts(failed, world.now_s)
-            core.agenda.done(task, self.reporter.settle(job, failed, stored_s), False, 0.0, self.awake_s)
-        while (window := core.agenda.next_merge()) is not None:
-            if window != CLAIMS:
-                self.reporter.merge(window)
-            core.agenda.merged(window)
-        numbers, core.holding.to_withhold = core.holding.to_withhold, []
-        if shifts_ms := {number: streams.shifts_ms.get(number, 0) for number in numbers}:
-            self.uncounted += never_counted(self.disk, self.reporter, shifts_ms).value.tolist()
-        for number in numbers:
-            core.holding.release(number, Fate.EXPORTED)
-        for number in core.holding.to_reread():
-            core.holding.reread(number, decoded(self.disk.one_held(number)), self.now)
+        self._rounds.fire()
+        self.loop.call_soon(self.upkeep.start_tasks, self.now)
+        self._run_tasks()
 
 
 class World:
@@ -258,9 +262,17 @@ class World:
         self.lists, self.timing, self.inputs = lists, lists.timing, inputs or inputs_of()
         self.names, self.queue_max, self.at_once = [f"h{n + 1}" for n in range(hubs)], queue_max, 10**9
         self.steps, self.is_cut, self.passes_ticks, self.witness_s = 0, False, True, STEP_S
-        self.nodes, self.hubs = Nodes(self.timing), {}
+        self.nodes, self.hubs, self.broker = Nodes(self.timing), {}, Broker(self)
+        self.folder = Path(tempfile.mkdtemp())
+        RUNNING.append(self)
         for name in self.names:
             self.hubs[name] = SimulatedHub(self, name)
+
+    def close(self):
+        for hub in self.hubs.values():
+            hub.kill()
+            hub.loop.close()
+        shutil.rmtree(self.folder)
 
     @property
     def now_s(self):
@@ -271,8 +283,8 @@ class World:
         return self.timing.window_at(self.now_s)
 
     def broadcast(self, topic, payload):
-        for hub in self.hubs.values():
-            hub.session.add(topic, payload)
+        for session in self.broker.sessions.values():
+            session.add(topic, payload)
 
     def publish(self, device, **fields):
         self.broadcast(f"air/{device}", message(device, **fields))
@@ -321,15 +333,14 @@ def fail(world, senders, hub, fault, seconds):
         world.is_cut = True
     elif fault == "reconnect":
         hub.step()
-        hub.connect()
+        hub.break_link()
     elif fault in ("commit", "tell"):
         hub.step(dies_at=fault)
     else:
         hub.kill(wipe=fault != "kill")
     senders.run(seconds)
     if fault == "all":
-        hub.session.__init__(world.queue_max)
-        hub.has_session = False
+        world.broker.forget(hub.session)
     world.is_cut = False
     if hub.is_paused:
         hub.resume()

@@ -116,7 +116,7 @@ class Agreement:
     """One input's."""
 
     def __init__(self, hub: str, source: str) -> None:
-        self._hub, self._source = hub, source
+        self.hub, self._source = hub, source
         self.skew = Skew()
         self._offers: dict[tuple[int, str], Record] = {}
         """Twins' records, by tick and hub. Dates that this hub has taken are dropped from them."""
@@ -132,11 +132,13 @@ class Agreement:
         self._sums: dict[str, deque[int]] = {}
         self._ticked: dict[str, int] = {}
         """By hub, how far the stream had risen at its last tick."""
+        self._of_level_4: set[str] = set()
+        """The twins that match no messages. Each dates all by its own ticks, so it is not waited for."""
 
     def adopt(self, record: Record) -> None:
         """Takes a twin's, or one of an earlier run."""
         self.skew = max(self.skew, record.skew, key=lambda each: each.seen_s)
-        if record.hub != self._hub:
+        if record.hub != self.hub:
             self._known[record.hub] = max(record.tick, self._known.get(record.hub, 0))
             if record.is_decided or (record.tick, record.hub) not in self._offers:
                 self._offers[record.tick, record.hub] = record
@@ -147,12 +149,16 @@ class Agreement:
                 self._filed[tick] = _array(data) if before is None else np.union1d(before, _array(data))
 
     def next_tick(self, last: Tick, number: int) -> Tick:
-        sums = tuple(self._untold)
+        sums = () if self._of_level_4 or self._ticked.keys() <= {self.hub} else tuple(self._untold)
         self._untold.clear()
         return Tick(last.publisher, last.serial + 1, number, sums)
 
     def hear(self, tick: Tick, highest: int) -> None:
         self._ticked[tick.hub] = highest
+        if tick.is_of_level_4:
+            self._of_level_4.add(tick.hub)
+        else:
+            self._of_level_4.discard(tick.hub)
         self._sums.setdefault(tick.hub, deque(maxlen=SUMS_KEPT)).extend(tick.sums)
         if not highest % 16:
             self._forget(highest - 2 * _SKEW_TICKS_MAX)
@@ -166,13 +172,14 @@ class Agreement:
 
     def propose(self, tick: int, digests: Ints, whole_since: int, now: Now) -> Proposal:
         data = (digests := np.unique(digests)).tobytes()
-        own = self._hub, self._source, tick, False, {tick: data}, whole_since, dict(self._known), self.skew
+        own = self.hub, self._source, tick, False, {tick: data}, whole_since, dict(self._known), self.skew
         return Proposal(Record(*own), digests, (tick + int(digests.sum())) % 2**64, now.awake_s)
 
     def may_decide(
         self, own: Proposal, twins: Sequence[Twin], run: str, rounds: int, highest: int, now: Now
     ) -> bool:
         """Call it in each round before the commit. `highest` is the stream's latest tick."""
+        twins = [each for each in twins if each.name not in self._of_level_4]
         own.rounds, waited_s = min(own.rounds, rounds), now.awake_s - own.made_s
         is_overdue = waited_s > ANSWER_S and rounds >= own.rounds + ANSWER_ROUNDS
         tick, reach = own.record.tick, self.reach(now)
@@ -181,7 +188,7 @@ class Agreement:
         if not reach:
             own.passed |= {each.name for each in twins if self._has_proposed(each.name, tick)}
         silent = [each for each in twins if not each.has_round(run, own.rounds)]
-        for name in (each.name for each in silent if each.name < self._hub):
+        for name in (each.name for each in silent if each.name < self.hub):
             if own.checksum in self._sums.get(name, ()):
                 continue
             is_ticking = highest < self._ticked.get(name, 0) + STOPPED_TICKS

@@ -118,7 +118,9 @@ def _message(first: int, body: bytes, has_properties: bool) -> mqtt5.PublishPack
         start = sum(_length_at(body + b"\0", min(start, len(body))))
     if not number:
         return mqtt5.PublishPacket(topic, body[start:], retain=bool(first & 1))
-    return mqtt5.PublishPacket(topic, body[start:], qos=QOS, packet_id=number, retain=bool(first & 1))
+    return mqtt5.PublishPacket(
+        topic, body[start:], qos=QOS, packet_id=number, retain=bool(first & 1), duplicate=bool(first & 8)
+    )
 
 
 def acknowledgements(numbers: Iterable[int]) -> bytes:

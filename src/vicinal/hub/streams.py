@@ -36,6 +36,8 @@ DEAF_LAG_S = 1.5
 """A session that brings no ticks is taken to have read up to this long ago."""
 TICKLESS_S = 5.0
 """After so long without one, a broker is taken to pass on no ticks."""
+OWN_TICKS_S = 1.5
+"""A hub that has heard only other hubs' ticks for so long could date nothing without them."""
 PROPOSAL_S = 0.8
 """Reports wait so long for the messages of a proposal."""
 QUEUE_MIN = 10
@@ -51,6 +53,8 @@ class Delivery(NamedTuple):
     topics: list[str]
     payloads: list[bytes]
     retained: set[int]
+    is_astray: bool = False
+    """Whether they have passed messages that are still to come, so their place among ticks is unknown."""
 
 
 class _Pending(NamedTuple):
@@ -83,8 +87,12 @@ class Stream:
     agreement: Agreement
     bridges: Bridges = field(default_factory=Bridges)
     undecided: list[tuple[Proposal, Stretch[_Pending]]] = field(default_factory=list)
+    astray: Stretch[_Pending] | None = None
+    """It gathers the messages of a delivery that `is_astray`."""
     ticked_s: float = -math.inf
     """When the last tick came, by `Now.awake_s`."""
+    own_ticked_s: float = -math.inf
+    """The same for this hub's own."""
     opened_s: float = -math.inf
     heard_s: float = -math.inf
     """The same for its connection, and for any message."""
@@ -171,7 +179,16 @@ class Streams:
 
     def take(self, name: str, delivery: Delivery, now: Now) -> int:
         """Returns how many of the leading messages it had time for, which is at least one."""
-        stream, (topics, payloads, retained) = self.by_name[name], delivery
+        stream = self.by_name[name]
+        if not delivery.is_astray:
+            return self._take(stream, delivery, now)
+        stream.astray = astray = Stretch[_Pending](stream.ticks.latest, tick_at(now.wall_s) + 1, True)
+        taken, stream.astray = self._take(stream, delivery, now), None
+        self._doubt(stream, astray, astray.items, "", now)
+        return taken
+
+    def _take(self, stream: Stream, delivery: Delivery, now: Now) -> int:
+        topics, payloads, retained, _ = delivery
         special = {at for at, topic in enumerate(topics) if topic.startswith(_SPECIAL_TOPICS)}
         edges = {each for at in special for each in (at, at + 1)} | (retained ^ {at + 1 for at in retained})
         stream.heard_s = now.awake_s
@@ -192,6 +209,8 @@ class Streams:
     def _take_special(self, stream: Stream, topic: str, payload: bytes, retained: bool, now: Now) -> None:
         if topic == stream.topic and not retained and (tick := Tick.verified(payload, stream.secret)):
             stream.ticked_s, before = now.awake_s, stream.ticks.current
+            if tick.hub == stream.agreement.hub:
+                stream.own_ticked_s = now.awake_s
             while stream.unticked:
                 number, guess_ms = stream.unticked.popitem()
                 self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
@@ -218,7 +237,8 @@ class Streams:
     def _read(
         self, stream: Stream, topics: list[str], payloads: list[bytes], now: Now, retained: bool
     ) -> int:
-        source, stretch, received_s = stream.input, stream.ticks.current, self._stream_s(stream, now)
+        source, received_s = stream.input, self._stream_s(stream, now)
+        stretch = stream.astray or stream.ticks.current
         outcome, undated = source.read(topics, payloads, received_s, retained), source.settings.undated
         topics, payloads = topics[: outcome.count], payloads[: outcome.count]
         may_be_old = (
@@ -370,5 +390,7 @@ class Streams:
                 return f"it has not subscribed to {name}"
             if not stream.ticks.is_whole and now.awake_s < max(stream.ticked_s, stream.opened_s) + TICKLESS_S:
                 return f"it cannot date the messages of {name} yet"
+            if stream.ticked_s > stream.own_ticked_s + OWN_TICKS_S:
+                return f"its own ticks do not come back from {name}"
         relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts)
         return "it relies on a twin for messages that it missed" if relies else ""

@@ -4,6 +4,10 @@ Each hub whose clock is proved publishes the number of each quarter second to th
 highest number before it in the stream, however long it was queued. The messages between two rises are a
 *stretch*. A hub that lost a tick would date a stretch too early, so each publisher also numbers its own
 ticks, and a stretch counts only once those show that none is missing.
+
+A tick may be late in reaching the broker, and so end a stretch that is longer than its numbers say. A stretch
+therefore also needs proof of when it was over: either this hub has read its end by that time, or a hub whose
+tick follows it has published another by then, which it does only once the broker has confirmed the last.
 """
 
 import hmac
@@ -16,19 +20,21 @@ from typing import Generic, NamedTuple, TypeVar
 from vicinal.core.timing import Timing
 
 TICK_MS = 250
-AGE_TICKS_MAX = 10
+AGE_TICKS_MAX = 12
 """A longer stretch dates its messages only if it lies within one period."""
+SLACK_TICKS = 5
+"""Proof that a stretch was over may come this long after the close of its period or window."""
 SILENT_TICKS = 8
 """A publisher that has given none for so long has stopped."""
 SKEW_TICKS = 20
 """Two proved clocks differ by no more."""
 AHEAD_TICKS_MAX = 40
 """A tick that is further ahead of a proved clock comes from a wrong one."""
-USUAL_QUEUE = 1000
-"""Mosquitto's default. A queue that held so many messages, and no tick, may have overflowed."""
 SPANS_KEPT = 64
 MARGIN_TICKS = 2
 """A queue drops messages between ticks too, so it has been far from full only this far from a gap."""
+_MATCHING = "/2-"
+"""In the name of a publisher that matches messages with its twins. Hubs of level 4 do not."""
 T = TypeVar("T")
 
 
@@ -44,20 +50,26 @@ class Tick(NamedTuple):
     def hub(self) -> str:
         return self.publisher.rpartition("/")[0]
 
+    @property
+    def is_of_level_4(self) -> bool:
+        """Its hub reads no tick that has `sums`."""
+        return _MATCHING not in self.publisher
+
     @classmethod
     def before_first(cls, hub: str) -> "Tick":
-        return cls(f"{hub}/{secrets.token_hex(6)}", -1, 0)
+        return cls(f"{hub}{_MATCHING}{secrets.token_hex(6)}", -1, 0)
 
     def signed(self, secret: bytes) -> bytes:
-        sums = b"".join([b"%x," % each for each in self.sums])
-        text = b"%b %d %d %b" % (self.publisher.encode(), self.serial, self.number, sums)
+        sums = b"".join([b",%x" % each for each in self.sums])
+        text = b"%b %d %d%b" % (self.publisher.encode(), self.serial, self.number, sums)
         return b"%b %b" % (text, hmac.digest(secret, text, "sha256")[:12].hex().encode())
 
     @classmethod
     def verified(cls, payload: bytes, secret: bytes) -> "Tick | None":
         try:
-            publisher, serial, number, sums, _ = payload.decode().rsplit(" ", 4)
-            tick = cls(publisher, int(serial), int(number), tuple(int(e, 16) for e in sums.split(",")[:-1]))
+            publisher, serial, numbers, _ = payload.decode().rsplit(" ", 3)
+            number, *sums = numbers.split(",")
+            tick = cls(publisher, int(serial), int(number), tuple(int(each, 16) for each in sums))
         except ValueError:
             return None
         return tick if hmac.compare_digest(tick.signed(secret), payload) else None
@@ -80,6 +92,12 @@ class Stretch(Generic[T]):
     """What waits for its verdict."""
     awaited: set[str] = field(default_factory=set)
     """The publishers that have yet to show that they lost no tick in it."""
+    until: float = math.inf
+    """The broker is known to have had all its messages before this tick's time."""
+    followers: set[str] = field(default_factory=set)
+    """The publishers of the ticks that have come since its last message."""
+    earliest: int = 0
+    """If it heads a connection, which may bring messages again: about the earliest tick that dates any."""
 
 
 OVERFLOW, LONG_QUEUE, NO_SESSION = (
@@ -95,6 +113,7 @@ class Ticks(Generic[T]):
     def __init__(self, timing: Timing, hubs: int, reached: int = 0) -> None:
         self._hubs = hubs
         self._period_ticks = 1000 * timing.period_s // TICK_MS
+        self._window_ticks = 1000 * timing.window_s // TICK_MS
         self.current: Stretch[T] = Stretch(reached, is_adrift=True)
         self._ended: deque[Stretch[T]] = deque()
         self._last: dict[str, Tick] = {}
@@ -133,19 +152,35 @@ class Ticks(Generic[T]):
 
     def restart(self, has_session: bool = True) -> None:
         """A connection has begun or ended. The next may bring again what this one did."""
-        for each in self._ended:
-            each.is_adrift |= bool(each.awaited)
-            each.awaited.clear()
+        self._stop_waiting()
         self._last, self._heard, self._highest, self.has_dated = {}, {}, 0, False
         self.current.is_adrift = True
         if not has_session:
             self.is_subscribed = False
             self.current.loss = NO_SESSION if self.current.start else ""
 
+    def _stop_waiting(self) -> None:
+        for each in self._ended:
+            each.is_adrift |= bool(each.awaited) or not self._is_on_time(each)
+
+    def _is_on_time(self, stretch: Stretch[T]) -> bool:
+        period_end = (stretch.start // self._period_ticks + 1) * self._period_ticks
+        window_end = (stretch.start // self._window_ticks + 1) * self._window_ticks
+        limit = max(stretch.start + AGE_TICKS_MAX, period_end + SLACK_TICKS)
+        return stretch.until <= min(limit, window_end + SLACK_TICKS)
+
+    def note_overflow(self) -> None:
+        """The broker has dropped messages at this point. Any tick among them will show by itself."""
+        self.current.loss, self.current.is_whole = OVERFLOW, False
+        self.overflows += 1
+
     def give_up(self, now_tick: int) -> None:
         """Hands over what waits in a stretch that has gone on too long."""
+        self._stop_waiting()
         own = self.current
-        self._ended.append(Stretch(own.start, now_tick + SKEW_TICKS, True, items=own.items))
+        self._ended.append(
+            Stretch(own.start, now_tick + SKEW_TICKS, True, items=own.items, earliest=own.earliest)
+        )
         own.is_adrift, own.items = True, []
 
     def hear(self, tick: Tick, now_tick: float = math.inf) -> None:
@@ -162,6 +197,11 @@ class Ticks(Generic[T]):
             # One that is first heard in mid-run may be an awaited one, on another connection.
             each.is_adrift |= not follows and (tick.publisher in each.awaited if last else bool(each.awaited))
             each.awaited.discard(tick.publisher)
+            if tick.publisher in each.followers:
+                each.until = min(each.until, max(tick.number + 1, each.end))
+            each.followers.add(tick.publisher)
+        if not self._highest:
+            own.earliest = min(own.earliest or tick.number, tick.number - MARGIN_TICKS)
         if follows and not last:
             self._retire_others(tick)
         if last and not follows:
@@ -171,6 +211,7 @@ class Ticks(Generic[T]):
             own.is_adrift = True
         self._heard.setdefault(tick.hub, tick.number)
         if tick.number > self._highest:
+            own.until = now_tick + 1
             self._rise(tick, is_next=bool(last and last.number == self._highest == tick.number - 1))
 
     def _retire_others(self, first: Tick) -> None:
@@ -182,11 +223,7 @@ class Ticks(Generic[T]):
 
     def _rise(self, tick: Tick, is_next: bool) -> None:
         """If it `is_next` after its publisher's last, that had no time to miss another's."""
-        own, before, length = self.current, self._highest, tick.number - self.latest
-        if length > AGE_TICKS_MAX:
-            own.is_adrift |= before // self._period_ticks != (tick.number - 1) // self._period_ticks
-            if self.messages >= USUAL_QUEUE and not (before and tick.serial):
-                own.loss = own.loss or LONG_QUEUE
+        own, before = self.current, self._highest
         self._highest, self.messages = tick.number, 0
         if len(self._last) > SPANS_KEPT:
             del self._last[min(self._last, key=lambda name: self._last[name].number)]
@@ -196,7 +233,9 @@ class Ticks(Generic[T]):
         if not (is_next or own.is_adrift):
             own.awaited = {name for name, last in self._last.items() if last.number >= before - SILENT_TICKS}
             own.awaited -= {tick.publisher, *self._retired}
-        own.end, self.current = tick.number, Stretch(tick.number, is_whole=self.is_subscribed)
+        own.end, own.followers = tick.number, {tick.publisher}
+        own.until = max(own.until, own.end)
+        self.current = Stretch(tick.number, is_whole=self.is_subscribed)
         self._ended.append(own)
 
     def judged(self) -> list[Stretch[T]]:
@@ -204,8 +243,14 @@ class Ticks(Generic[T]):
         taken = []
         while self._ended:
             own = self._ended[0]
-            if own.awaited and not own.is_adrift and self._highest < own.end + SILENT_TICKS:
+            is_on_time = self._is_on_time(own)
+            if (
+                (own.awaited or not is_on_time)
+                and not own.is_adrift
+                and self._highest < own.end + SILENT_TICKS
+            ):
                 break
+            own.is_adrift |= not is_on_time
             taken.append(self._ended.popleft())
             self.has_dated |= not own.is_adrift and bool(self._highest)
             own.whole_since = own.end

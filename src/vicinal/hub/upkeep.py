@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from vicinal.aio import Background, Signal
+from vicinal.aio import Background, Signal, monotonic_s
 from vicinal.core.errors import Damaged
 from vicinal.core.reports.post_keys import MEMORY_S
 from vicinal.core.timing import FOREVER, HOUR_S, Timing
@@ -119,12 +119,12 @@ class Upkeep:
         self._core.agenda.done(task, True, False, CHORES_S, self._now().awake_s)
 
     async def _deliver(self, task: Task) -> None:
-        core, began_s = self._core, time.monotonic()
+        core, began_s = self._core, monotonic_s()
         lists = core.filing.lists
         job = await asyncio.to_thread(
             self._reporter.job, lists, task.window, task.is_live, self._now().awake_s
         )
-        work_s = time.monotonic() - began_s
+        work_s = monotonic_s() - began_s
         result = await self._uplink.deliver(job, task.is_live)
         failed, is_outdated = result.failed.copy(), result.is_outdated
         if task.is_live and not failed:

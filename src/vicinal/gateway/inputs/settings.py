@@ -1,5 +1,6 @@
 """`inputs.toml`: where gateways listen for readings, and how they read JSON. docs/connect.md describes it."""
 
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
@@ -314,7 +315,17 @@ def _with_all_keys(stored: PayloadSettings) -> PayloadSettings:
     return msgspec.structs.replace(stored, fields=fields)
 
 
+def unshared(topic: str) -> str:
+    """A shared subscription gives each message to only one client, and so would lose readings."""
+    return re.sub(r"^\$(share/[^/]+|queue)/", "", topic)
+
+
 def topic_of(settings: MqttSettings, gateway: str) -> str:
+    """The one to subscribe to."""
+    return unshared(given_topic(settings, gateway))
+
+
+def given_topic(settings: MqttSettings, gateway: str) -> str:
     return settings.url.partition("://")[2].partition("/")[2].replace(GATEWAY, gateway)
 
 

@@ -4,7 +4,6 @@ A session's name follows from the settings alone, so that a gateway with a new d
 """
 
 import hashlib
-import re
 from collections.abc import Iterable, Mapping
 from operator import attrgetter
 from typing import NamedTuple
@@ -20,14 +19,15 @@ from vicinal.gateway.inputs.settings import (
     MqttSettings,
     PayloadSettings,
     broker_of,
+    given_topic,
     payload_settings,
     readable_pair,
+    unshared,
 )
 from vicinal.gateway.inputs.twins import Twins
 from vicinal.gateway.memo import Memo
 
 NAME = "sessions"
-_SHARE = re.compile(r"^\$(share/[^/]+|queue)/")
 UNSHARED = "a shared subscription gives each message to only one gateway, and so would lose readings"
 
 
@@ -161,13 +161,13 @@ class Subscriptions:
 
 
 def _matches(topic: str, published_on: str) -> bool:
-    return topic_matches_sub(_SHARE.sub("", topic), published_on)
+    return topic_matches_sub(unshared(topic), published_on)
 
 
 def _session_of(core: GatewayCore, source: str, settings: MqttSettings) -> tuple[Session, _Use]:
     broker = broker_of(settings, core.gateway)
-    if (topic := _SHARE.sub("", broker.topic)) != broker.topic:
-        text = f"it subscribes to {topic[:80]!r} instead. Put that in place of {broker.topic[:80]!r}"
+    if (topic := broker.topic) != (given := given_topic(settings, core.gateway)):
+        text = f"it subscribes to {topic[:80]!r} instead. Put that in place of {given[:80]!r}"
         core.notices.tell(of_source("share", source), f"{UNSHARED}: {text}")
     name = f"{of_source(core.site, source)} {core.gateway} {topic}"
     session = Session(topic, f"vicinal{hashlib.sha256(name.encode()).hexdigest()[:16]}")
