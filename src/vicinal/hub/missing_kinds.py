@@ -2,7 +2,7 @@
 
 A gateway judges each device by its own messages. A hub parses few of those, since templates take the rest.
 So what one device has shown to be harmless holds for all of the same kinds, unless the name is like the
-kind's own. A device that is in doubt gets no template, so that its next value of the kind is seen.
+kind's own. No template takes a value of a kind that is in doubt for its device, so that the doubt can end.
 """
 
 from collections import defaultdict
@@ -23,8 +23,8 @@ class FleetKinds:
         """The same for single devices, and only the names that are like the kind's."""
         self._doubts: dict[_Place, tuple[str, set[str]]] = {}
         """What was first said of each kind that is missing, and the names that may have it."""
-        self.doubted: dict[str, int] = {}
-        """How many doubts each device has, if any."""
+        self.doubted: dict[str, set[str]] = {}
+        """The kinds that are in doubt among each device's present values, if any are."""
 
     def check(self, contents: Contents) -> tuple[list[str], bool]:
         """Names each kind that is missing beside such a name.
@@ -48,17 +48,19 @@ class FleetKinds:
     def _doubt(self, place: _Place, text: str, names: list[str]) -> str:
         if place not in self._doubts:
             self._doubts[place] = text, set()
-            self.doubted[place[0]] = self.doubted.get(place[0], 0) + 1
+            device, part, kind = place
+            if not part:
+                self.doubted.setdefault(device, set()).add(kind)
         first, known = self._doubts[place]
         known.update(names[: max(NAMES_MAX - len(known), 0)])
         return first
 
     def _clear(self, place: _Place, harmless: set[str], unread: tuple[str, ...]) -> None:
-        device, _, kind = place
+        device, part, kind = place
         names = set(unread)
         if doubt := self._doubts.pop(place, None):
             names |= doubt[1]
-            if left := self.doubted.pop(device) - 1:
+            if not part and (left := self.doubted.pop(device) - {kind}):
                 self.doubted[device] = left
         for name in names - harmless:
             own = self._cleared.setdefault(place, set()) if _is_like(kind, name) else harmless

@@ -104,8 +104,8 @@ class Input:
         self._parser: Parser = parser_of(settings, lists.kinds, self._frames, period_s, self._counters)
         prober = parser_of(settings, lists.kinds, FrameMemory(), period_s, Counters({}))
         self._lists, self._templates = lists, Templates(prober, lists, settings)
-        self._doubted = np.zeros(len(lists.device_keys), bool)
-        """By `Lists.numbers`, the devices of `FleetKinds.doubted`."""
+        self._doubted = np.zeros(len(lists.device_keys), np.int64)
+        """By `Lists.numbers`, a bit for the code of each kind in `FleetKinds.doubted`."""
         for device in self._missing.doubted:
             self._mark(device)
         self._tally.losses.retract(UNLISTED, lambda name: bool(lists.sensors.owner(name)))
@@ -130,9 +130,10 @@ class Input:
         while left:
             message = Message(payloads[place := left.pop()], now_s, topics[place])
             counts["parsed_messages"] += 1
+            doubted = len(self._missing.doubted)
             parsed, own = self._parse(place, message, outcome)
             rows += own
-            if self._learn(message, parsed) and left:
+            if (len(self._missing.doubted) < doubted or self._learn(message, parsed)) and left:
                 more, surplus, rest = self._by_templates([subjects[at] for at in left], now_s)
                 outcome.surplus.update(left[at] for at in surplus)
                 parts += [each._replace(message=np.array(left)[each.message]) for each in more]
@@ -245,7 +246,8 @@ class Input:
 
     def _mark(self, device: str) -> None:
         if (at := self._lists.numbers.get(device.encode(errors="surrogatepass"))) is not None:
-            self._doubted[at] = device in self._missing.doubted
+            kinds = self._missing.doubted.get(device, ())
+            self._doubted[at] = sum(1 << each.code for each in self._lists.kinds if each.name in kinds)
 
     def _count_problems(self, message: Message, parsed: Parsed) -> None:
         where, worst = (

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.hints.signs import TELLING_NUMBERS
 from vicinal.core.quantities.kinds import KindSpec
@@ -76,7 +76,7 @@ class Template:
     hits: float = 0.0
 
     def read(
-        self, subjects: list[bytes], lists: Lists, now_s: float, barred: Bools | None = None
+        self, subjects: list[bytes], lists: Lists, now_s: float, barred: Ints | None = None
     ) -> tuple[Heard, Ints] | None:
         """The readings of the messages that it accepts, and those messages' places."""
         matches = list(map(self.match, subjects))
@@ -92,7 +92,7 @@ class Template:
             1000 * (times_s + self.later_s.min()) > lists.since_ms[devices]
         )
         if barred is not None:
-            good &= ~barred[devices]
+            good &= barred[devices] & np.bitwise_or.reduce(1 << self.codes) == 0
         taken, size = np.array(places)[good], len(self.codes)
         if self.time is None:
             times_s[:] = 0
@@ -140,12 +140,12 @@ class Templates:
         self._credit = float(FIRST_PROBES)
 
     def read(
-        self, subjects: list[bytes], now_s: float, barred: Bools | None = None
+        self, subjects: list[bytes], now_s: float, barred: Ints | None = None
     ) -> tuple[list[Heard], list[int], list[int]]:
         """What the templates make of these messages, and two lists of places.
 
         The first has the messages with a surplus, and the second those that no template accepts.
-        They accept none of the devices that are `barred`, by `Lists.numbers`.
+        By `Lists.numbers`, `barred` has a bit for each kind that no template may read for that device.
         """
         parts, surplus, left = [], [], np.arange(len(subjects))
         for template in self.known:
