@@ -23,6 +23,8 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.hub_index import lists_of
 from vicinal.site.hub_store import ListStore
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.enrolment import remove_from_settings
+from vicinal.site.provisioning.hubs import has_hubs
 from vicinal.site.site import Site
 
 HUBS = "a.example:8443,b.example:8443"
@@ -168,6 +170,29 @@ def test_hubs_are_added_and_retired_and_no_name_is_given_twice(site):
         assert names() == Access(site.path).hubs == ["h1", "h3"]
     assert [hub.host for hub in HubFile.load(site.path, "h1").twins] == ["c.example"]
     assert "no hub for" in vicinal("apply", site.path, "--retire-hub", "h1", "--retire-hub", "h3", code=2)
+
+
+def test_an_added_hub_on_a_host_of_its_own_gets_the_link_port_of_the_others(site):
+    first = site.settings.hubs[0]
+    vicinal("apply", site.path, "--add-hub", f"c.example:{first.port}")
+    assert Site.open(site.path).settings.hubs[-1].link_port == first.link_port
+
+
+def test_adding_a_hub_can_be_repeated_after_it_stopped_before_the_hubs_file(site, tmp_path):
+    change = "apply", site.path, "--add-hub", "c.example:8443"
+    vicinal(*change)
+    (site.path / "hubs/h3.json").unlink()
+    vicinal(*change)
+    vicinal("bundle", site.path, "--hub", "h3", "--out", tmp_path / "h3")
+    assert HubFile.load(tmp_path / "h3", "h3").own.host == "c.example"
+
+
+def test_a_folder_that_knows_hubs_only_by_their_credentials_takes_devices_but_makes_no_twins(site, tmp_path):
+    remove_from_settings(site.path / "site.toml", "hub", {"h2"})
+    for command in ("apply", "--add-hub", "c.example:1"), ("bundle", "--hub", "h1", "--out", tmp_path / "h1"):
+        assert "lacks h2, which another copy" in vicinal(command[0], site.path, *command[1:], code=2)
+    remove_from_settings(site.path / "site.toml", "hub", {"h1"})
+    assert has_hubs(site.path, Site.open(site.path).settings)
 
 
 def test_a_site_below_level_4_has_no_hubs(tmp_path):

@@ -34,7 +34,7 @@ from vicinal.site.list_history import sensors_ever
 from vicinal.site.places import check_sizes, kept_in_cells, located
 from vicinal.site.plan import Cell, Configuration, Contents, place_lists
 from vicinal.site.provisioning.create import check_city, check_contents
-from vicinal.site.provisioning.hubs import check_hubs
+from vicinal.site.provisioning.hubs import check_hubs, has_hubs
 from vicinal.site.shared import check_level
 from vicinal.site.site import Site
 
@@ -178,7 +178,7 @@ def _given_list(site: Site, request: Request, settings: SharedSettings) -> Conte
     )
     if given.city:
         check_fleet(given.city, given.calibrations or (), site.settings.timing, site.level)
-        check_hubs(site.settings, given.city.gateway_ids, site.level)
+        check_hubs(has_hubs(site.path, site.settings), given.city.gateway_ids, site.level)
     if given.city and on_hubs(given.city).any():
         return msgspec.structs.replace(given, city=grouped(given.city, site.newest.city))
     return given

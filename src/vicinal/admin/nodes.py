@@ -1,7 +1,7 @@
 """Works out what a change does to the nodes: who joins and leaves, and which replicas are to move."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -23,14 +23,22 @@ from vicinal.site.settings import Node, is_loopback
 from vicinal.site.site import Site
 
 
-def local_ports(site: Site) -> set[int]:
-    """On one machine, gateways' HTTP inputs and hubs listen beside the nodes."""
+def local_ports(site: Site, addresses: Collection[str]) -> set[int]:
+    """The ports that gateways' HTTP inputs and hubs have on the machines of these new addresses."""
+    places = {port_allocation.parse_address(each) for each in addresses}
+    hosts = {host.lower() for host, _ in places}
+    # A hub at one of the very addresses is being replaced, and leaves its ports to the new one.
+    hubs = [
+        hub
+        for hub in site.settings.hubs
+        if is_loopback(hub.host) or (hub.host.lower() in hosts and (hub.host, hub.port) not in places)
+    ]
     names = site.newest.sensors.gateway_ids if is_local(site.settings.nodes) else ()
     return {
         GatewayFile.read(site.path, name).udp_port
         for name in names
         if paths.gateway_file(site.path, name).exists()
-    }.union(*((hub.port, hub.link_port) for hub in site.settings.hubs))
+    }.union(*((hub.port, hub.link_port) for hub in hubs))
 
 
 def chosen_nodes(site: Site, request: Request) -> list[Node]:
@@ -42,7 +50,9 @@ def chosen_nodes(site: Site, request: Request) -> list[Node]:
     if is_local(site.settings.nodes) and not all(is_loopback(places[address][0]) for address in unknown):
         raise InputError("this site is on loopback, where a node on another machine could not reach it")
     added = [known[place] for place in places.values() if place in known]
-    added += port_allocation.name_nodes(unknown, site.settings.nodes, local_ports(site) if unknown else ())
+    added += port_allocation.name_nodes(
+        unknown, site.settings.nodes, local_ports(site, unknown) if unknown else ()
+    )
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:

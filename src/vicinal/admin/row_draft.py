@@ -25,6 +25,7 @@ from vicinal.recording.sensors import check_id, kind_names, parse_calibration, p
 from vicinal.recording.stated import parse_traits
 from vicinal.recording.tables.times import parse_lone_time_s
 from vicinal.site.plan import Contents
+from vicinal.site.provisioning.hubs import has_hubs
 from vicinal.site.site import Site
 
 Key = tuple[str, int]
@@ -103,6 +104,10 @@ class ListInForce:
         return self._labelled[district].get(key, {})
 
     @cached_property
+    def _has_hubs(self) -> bool:
+        return has_hubs(self.site.path, self.site.settings)
+
+    @cached_property
     def locate(self) -> Callable[[float, float], str] | None:
         """Finds the district whose boundary holds a position, if the site has boundaries."""
         boundaries = {name: each for name, each in self.old.districts.items() if each.polygons}
@@ -165,9 +170,7 @@ class ListInForce:
         has_moved = not like or position != (like.lat, like.lon)
         if self.locate and (not cells["district_id"] or (has_moved and "district_id" not in given)):
             cells["district_id"] = self.locate(*position)
-        _, gateway, district, *_ = parse_sensor(
-            [cells[name] for name in COLUMNS], kinds, bool(self.site.settings.hubs)
-        )
+        _, gateway, district, *_ = parse_sensor([cells[name] for name in COLUMNS], kinds, self._has_hubs)
         labels = (old.labels if old else {}) | {name: cell for name, cell in row.labels.items() if cell}
         for name, value in labels.items():
             check_label(name, value)

@@ -113,6 +113,7 @@ def command(
     from vicinal.core.quantities.kinds import Kinds
     from vicinal.site.boundaries import read_districts
     from vicinal.site.plan import Contents
+    from vicinal.site.provisioning.hubs import has_hubs
     from vicinal.site.site import Site
 
     opened = Site.open(site)
@@ -128,7 +129,7 @@ def command(
         kept = opened.newest.labels.names if labels is None else labels.split(",")
         boundaries = opened.newest.districts if given is None else given
         return listing.read_listing(
-            sensors, encoding, columns, kept, boundaries, kinds, bool(opened.settings.hubs)
+            sensors, encoding, columns, kept, boundaries, kinds, has_hubs(site, opened.settings)
         )
 
     request = Request(

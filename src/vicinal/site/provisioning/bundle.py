@@ -19,6 +19,7 @@ from vicinal.site.hub_file import HubFile
 from vicinal.site.hub_index import index_of, path_in
 from vicinal.site.hub_store import write_index
 from vicinal.site.input_secrets import InputFiles, refuse_shared_secrets
+from vicinal.site.provisioning.hubs import require_all_listed
 from vicinal.site.site import Site
 
 
@@ -126,6 +127,7 @@ def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], input
 
 
 def _hubs(site: Site, names: set[str], draft: Path) -> None:
+    require_all_listed(site.path, site.settings)
     revoked = read_signed(site.path).merged.revoked_serials()
     for name in names:
         copy_files(site, draft, [paths.hub_key(site.path, name)], SECRET)

@@ -94,7 +94,7 @@ def create_site(
         kinds=kinds or {},
         hubs=port_allocation.name_hubs(hubs, named),
     )
-    check_hubs(settings, city.gateway_ids, level)
+    check_hubs(bool(settings.hubs), city.gateway_ids, level)
     check_contents(contents, settings.kind_table)
     check_fleet(city, contents.calibrations or (), settings.timing, level)
     with new_folder(Path(path)) as draft:

@@ -1,19 +1,39 @@
 """Makes hubs' files, and checks that a site has the hubs that its list needs."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 from vicinal.core import levels
 from vicinal.core.errors import InputError
 from vicinal.core.sensors import groups
 from vicinal.site import hub_file, paths
-from vicinal.site.auth.grants import Grant, Role
+from vicinal.site.auth.grants import Grant, Role, read_grants
 from vicinal.site.auth.tokens import new_token
 from vicinal.site.gateway_file import links_to
 from vicinal.site.settings import Settings
 
 
-def check_hubs(settings: Settings, gateway_ids: list[str], level: int) -> None:
-    if settings.hubs:
+def _admitted(folder: Path) -> set[str]:
+    return {grant.name for grant in read_grants(folder) if grant.role is Role.HUB}
+
+
+def has_hubs(folder: Path, settings: Settings) -> bool:
+    """A copy of the folder learns of other copies' hubs by their credentials, and not their addresses."""
+    return bool(settings.hubs or _admitted(folder))
+
+
+def require_all_listed(folder: Path, settings: Settings, but: Collection[str] = ()) -> None:
+    """For whatever needs all the hubs' addresses. Raises `InputError`."""
+    if unlisted := sorted(_admitted(folder) - {hub.name for hub in settings.hubs} - set(but)):
+        raise InputError(
+            f"{folder / paths.SETTINGS} lacks {', '.join(unlisted)}, which another copy of the folder added; "
+            "copy their [[hubs]] tables from its site.toml"
+        )
+
+
+def check_hubs(is_any: bool, gateway_ids: list[str], level: int) -> None:
+    """`is_any` says whether the site has hubs."""
+    if is_any:
         levels.require(level, groups.LEVEL, "a hub")
         if paths.HUBS in gateway_ids:
             raise InputError(f"{paths.INPUTS} calls the hubs {paths.HUBS!r}, so give that gateway another id")
