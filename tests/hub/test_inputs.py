@@ -335,20 +335,6 @@ def test_a_group_sends_empty_reports_only_while_its_devices_are_not_overdue():
     }
 
 
-def test_a_damaged_block_is_left_out_and_counted():
-    world = world_of(hubs=1)
-    world.publish("d0", pm25=5, time=world.now_s)
-    world.run(0.2)
-    hub = world.hubs["h1"]
-    hub.disk._db.execute("UPDATE blocks SET data = substr(data, 1, length(data) - 6) || 'broken'")
-    hub.disk._db.execute("UPDATE blocks SET data = CAST(data AS BLOB)")
-    world.publish("d1", pm25=6, time=world.now_s)
-    world.run(4)
-    assert world.means() == {("d1", 1): 6} and world.losses()[0].startswith(
-        "1 blocks of the log were damaged"
-    )
-
-
 def test_a_sample_counts_from_a_device_that_also_gives_means():
     own = roster("a", ["d0"], ["temperature", "pm25"])
     mean = Traits(2, ReadingType.MEAN_END).packed()

@@ -17,6 +17,7 @@ from tests.site.cities import city_of, country, vicinal, write_list
 from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import Batch, Outcome, Withheld
 from vicinal.core.sensors.grouping import grouped
+from vicinal.core.sensors.hub_list import AskWitness
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.hub.nodes import Nodes
 from vicinal.node.ingest import witnessed_keys
@@ -200,12 +201,14 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_a_restarted_n
     assert until(hub.post) and batches[-1].schedule == 1
     del hub.nodes._ask
 
-    async def witness(proposals_ms, apart_s=math.inf):
+    async def witness(proposals_ms, apart_s=math.inf, unmet=()):
         with suppress(Unavailable):
-            return await hub.nodes.witness("n1", proposals_ms, apart_s)
+            return await hub.nodes.witness("n1", AskWitness(proposals_ms, apart_s, list(unmet)))
 
     now_ms = round(1000 * time.time())
     assert hub.run(witness({2**64 - 1: now_ms, 3: now_ms - 10**6}))
+    # A hub that has called may have decided on a key with no witness, if it does not know of the asker.
+    assert [hub.run(witness({9: now_ms}, unmet=[each])) for each in ("h1", "h9")] == [None, {9: now_ms}]
     keys = tier.site.data_dir("n1") / witnessed_keys.NAME
     old = keys.read_bytes()
     assert hub.run(witness({5: now_ms})) == {5: now_ms}

@@ -1,6 +1,7 @@
 """Twins give the results of one hub that heard everything, whatever befalls one of them at a time."""
 
 import random
+import sqlite3
 from collections import Counter, deque
 from itertools import combinations
 
@@ -339,12 +340,12 @@ def test_a_wiped_hub_copies_the_past_without_reporting_it_again_and_can_then_add
 def test_a_disk_that_has_gone_back_in_time_hides_no_later_reading_from_its_twin():
     world = world_of()
     first, second = world.hubs.values()
-    old = first.disk._db.serialize()
+    first.disk._db._connection.backup(old := sqlite3.connect(":memory:"))
     for _ in range(20):
         first.post(message("d0", time=world.now_s, pm25=1), [])
         world.run(0.2)
     first.kill()
-    first.disk._db.deserialize(old)
+    old.backup(first.disk._db._connection)
     world.is_cut, world.nodes.is_up = True, False
     first.start()
     world.run(3)
@@ -363,12 +364,12 @@ def test_an_old_disk_names_no_reading_as_uncounted_that_has_counted():
     senders, (first, second) = Senders(world, random.Random(3)), world.hubs.values()
     while not first.disk.held(0):
         senders.run(STEP_S)
-    old = first.disk._db.serialize()
+    first.disk._db._connection.backup(old := sqlite3.connect(":memory:"))
     for hub, fault in (second, "kill"), (first, "kill"):
         senders.run(8)
         fail(world, senders, hub, fault, 1)
     first.kill()
-    first.disk._db.deserialize(old)
+    old.backup(first.disk._db._connection)
     first.start()
     senders.check()
     assert not first.uncounted and not second.uncounted

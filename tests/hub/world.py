@@ -217,7 +217,7 @@ class SimulatedHub:
         self.mqtt.committed()
         for other in self.world.hubs.values():
             if other.core and (call := other.calls.get(self.name)):
-                call[1].append(msgspec.msgpack.encode(call[0].frame(entry.own, state)))
+                call[1].append(msgspec.msgpack.encode(call[0].frame(entry.blocks_for(other.name), state)))
                 if not call[0].is_complete:
                     call[1].append(msgspec.msgpack.encode(call[0].catching_up(call[0].read_page(), state)))
         return self._keep_up()

@@ -52,7 +52,8 @@ class HubClock:
             )
             self._clock, self._by_twin, self._is_refuted = Clock(), False, False
             self._prove(False)
-        return Now(self.wall_s(), self._by_nodes or self._by_twin, self.awake_s)
+        clock = self._clock.basis.boot, self._clock.basis.origin_s
+        return Now(self.wall_s(), self._by_nodes or self._by_twin, self.awake_s, clock)
 
     def wall_s(self) -> float:
         return time.monotonic() + self._origin_s if self._by_nodes or self._by_twin else time.time()

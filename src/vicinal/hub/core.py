@@ -18,17 +18,20 @@ from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.admission import Admission
 from vicinal.hub.agenda import Agenda
 from vicinal.hub.agreement import Agreement
-from vicinal.hub.claims import Claims
+from vicinal.hub.claims import Claims, kept_from
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import all_held
 from vicinal.hub.holding import SOURCES, Holding
 from vicinal.hub.lists import Lists
-from vicinal.hub.log import CLAIMS, DATES, NEEDS, POSTS, Cursor, Entry, Log
+from vicinal.hub.log import CLAIMS, CURSORS, DATES, NEEDS, POSTS, Cursor, Entry, Log
 from vicinal.hub.parsing import Deadline, Input
 from vicinal.hub.posting import Posting
+from vicinal.hub.readings import Block, is_whole
+from vicinal.hub.relay import Relay
+from vicinal.hub.retractions import Retractions
 from vicinal.hub.streams import Stream, Streams, tick_at
 from vicinal.hub.ticks import Ticks
-from vicinal.hub.twins import FIRST_SILENCE_S, Frame, State, Twin
+from vicinal.hub.twins import FIRST_SILENCE_S, FORMAT, Frame, State, Twin
 from vicinal.site import paths
 
 GRACE_S = 0.25
@@ -73,7 +76,8 @@ class HubCore:
     ) -> None:
         """Blocks while it reads the log. Raises `InputError` for settings that do not suit the lists."""
         self.own, self.timing, self.tally, self.notices = own, lists.timing, tally, notices
-        self.claims, self.filing = Claims(), Filing(lists, tally, log.note("floor", int, 0))
+        self.claims, self.filing = Claims(now.awake_s), Filing(lists, tally, log.note("floor", int, 0))
+        self.retractions, self._relay = Retractions(log, self.timing, now), Relay()
         self._inputs: dict[str, Input] = {}
         reached, streams = log.note("reached", dict[str, int], {}), {}
         for source, settings in inputs.all_of(MqttSettings).items():
@@ -94,13 +98,13 @@ class HubCore:
         self.posting = Posting(self._inputs, self.filing, self.claims, self.holding)
         self.admission = Admission(self.posting, tally)
         self.agenda = Agenda(log.owed_windows())
-        cursors = log.note("cursors", dict[str, Cursor], {})
+        cursors = log.note(CURSORS, dict[str, Cursor], {})
         self.twins = {
             name: Twin(name, cursors.get(name, Cursor()), now.awake_s + FIRST_SILENCE_S) for name in own.twins
         }
         for block in sorted(log.owed(CLAIMS).values(), key=lambda each: each.stored_s):
             self.claims.adopt(block)
-        self.state = State(log.head, unfit="it is starting")
+        self.state = State(log.head, unfit="it is starting", format=FORMAT, clock_since=log.head.serial)
         """As of the last commit."""
         self.unfit = ""
         """Why it could not work alone, as far as its owner knows."""
@@ -127,20 +131,29 @@ class HubCore:
         self.filing.lists = lists
 
     def hear_twin(self, name: str, frame: Frame, now: Now) -> None:
-        for block in frame.blocks:
+        for block in self._copy(name, frame, now):
             if block.window == CLAIMS:
                 self.claims.adopt(block)
             elif block.window in (POSTS, NEEDS):
                 self.holding.adopt(block)
             elif block.window == DATES:
                 self.streams.adopt_dates([block])
-        self.streams.entry.copied += frame.blocks
         self._frames.append((name, msgspec.structs.replace(frame, blocks=[])))
         (twin := self.twins[name]).hear(frame, self.own.name, now.awake_s)
         twin.is_slow &= not twin.has_all_until(self._marks[0].head)
-        if self.is_new and frame.state.floor > self.filing.floor:
+        if frame.state.floor > self.filing.floor:
             self.filing.floor = self.streams.entry.notes["floor"] = frame.state.floor
         self.posting.confirm(list(self.twins.values()), now)
+
+    def _copy(self, name: str, frame: Frame, now: Now) -> list[Block]:
+        """Adds a frame's blocks to the next entry, and returns them."""
+        blocks, entry = self.retractions.admitted(frame, now), self.holding.entry
+        if frame.state.format < FORMAT:  # Such a twin sends its blocks unchecked.
+            blocks = list(filter(is_whole, blocks))
+        if len(self.twins) > 1:
+            entry.relayed.append((name, blocks := self._relay.news_among(blocks, now.awake_s)))
+        entry.copied += [kept_from(each, now.wall_s) if each.window == CLAIMS else each for each in blocks]
+        return blocks
 
     def note_pause(self, now: Now) -> None:
         """The process has just been held up for long, so what it knows of its twins is old."""
@@ -162,7 +175,8 @@ class HubCore:
         self.posting.seal()
         self.streams.review(twins, self.state.head.run, self.state.rounds + 1, now)
         entry, self.holding.entry = self.holding.entry, Entry()
-        entry.own += self.claims.unsaved(now.wall_s)
+        entry.own += self.claims.unsaved(now.wall_s, now.awake_s)
+        self.retractions.seal(entry, self.state.head.serial, now)
         streams = self.streams.by_name
         self._judged = {
             name: self.streams.settled_until(name) for name, each in streams.items() if each.is_ticking(now)
@@ -170,7 +184,7 @@ class HubCore:
         if entry or (self._judged and now.awake_s > self._noted_s + COVER_S):
             self._noted_s = now.awake_s
             cursors = {name: twin.cursor for name, twin in self.twins.items()}
-            entry.notes["cursors"] = cursors | {name: frame.cursor for name, frame in self._frames}
+            entry.notes[CURSORS] = cursors | {name: frame.cursor for name, frame in self._frames}
             entry.notes["reached"] = {name: self.streams.settled_until(name) for name in streams}
         waiting_s = min((each.came_s for each in self.posting.waiting[:1]), default=now.wall_s)
         reached_s = min([waiting_s, *(each.reached_s(now) for each in streams.values())])
@@ -182,7 +196,9 @@ class HubCore:
             reached_s=reached_s if now.is_proved else 0.0,
             spans={name: each.dated_spans() for name, each in streams.items()},
             unfit=self._unfit(reached_s, now),
-            floor=self.filing.floor,
+            format=FORMAT,
+            clock_since=self.retractions.clock_since,
+            retracted=self.retractions.newest,
             inputs={name: each.digest for name, each in self._inputs.items()},
         )
         self._sealed, self._frames, self.unsynced = (self._frames, state), [], entry

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.timing import DAY_S
 from vicinal.gateway.filing import POSSIBLE_S
 from vicinal.gateway.notices import DROPS, Tally
@@ -14,8 +14,10 @@ from vicinal.hub.lists import KIND_MASK, Lists, places_in
 from vicinal.hub.readings import Block, Heard, Readings, runs_of
 from vicinal.hub.summary import are_possible
 
-_CAUSES = "", "too_old", "too_early", "off_edge", "unfinished", "across", "impossible"
-_TOO_OLD, _TOO_EARLY, _OFF_EDGE, _UNFINISHED, _ACROSS, _IMPOSSIBLE = range(1, len(_CAUSES))
+_CAUSES = "", "too_old", "too_early", "off_edge", "unfinished", "across", "impossible", "conflicts"
+_TOO_OLD, _TOO_EARLY, _OFF_EDGE, _UNFINISHED, _ACROSS, _IMPOSSIBLE, _CONFLICT = range(1, len(_CAUSES))
+_SPREAD = 0x2545F4914F6CDD1D
+"""An odd factor, with which a message's place and a key make one number that others seldom share."""
 _FLOAT_MAX = float(np.finfo(np.float32).max)
 
 
@@ -26,6 +28,8 @@ class Now(NamedTuple):
     is_proved: bool
     awake_s: float
     """It counts only while the process runs, so a hub that was paused does not take its twin for late."""
+    clock: tuple[str, float] = "", 0.0
+    """The machine's boot, and its clock's origin. These change only if that is set, or at a reboot."""
 
 
 class Filed(NamedTuple):
@@ -62,19 +66,20 @@ class Filing:
         windows, stamps = np.divmod(ms, 1000 * self.lists.timing.window_s)
         causes[windows < allowed.start], causes[windows >= allowed.stop] = _TOO_OLD, _TOO_EARLY
         values = heard.value.clip(-_FLOAT_MAX, _FLOAT_MAX).astype("<f4") + np.float32(0)  # No -0.
-        readings, kept, blocks = (
-            Readings(heard.key, (2 * stamps + ~heard.dated).astype("<u4"), values),
-            np.flatnonzero(causes == 0),
-            [],
-        )
+        # A stamp that says "dated" makes its values a conflict. Arrivals of several messages may share one.
+        first, second = _two_values(heard, values)
+        (is_dated := heard.dated.copy())[np.r_[first, second]] = True
+        readings = Readings(heard.key, (2 * stamps + ~is_dated).astype("<u4"), values)
+        kept, blocks = np.flatnonzero(causes == 0), []
         kept = kept[windows[kept].argsort(kind="stable")]
         for at in np.split(kept, runs_of(windows[kept])[0][1:]) if len(kept) else ():
             window, own = windows.item(at[0]), readings.at(at)
-            blocks.append(Block.of(window, own))
+            blocks.append(Block.of(window, own, self.lists.means_term))
             causes[at[~are_possible(own.key, own.value, self.lists.term_at(window).kinds)]] = _IMPOSSIBLE
         self.tally.counts["readings"] += len(causes) - int(np.count_nonzero(causes))
         for cause in np.unique(causes[causes > 0]).tolist() if causes.any() else ():
             self.count(_CAUSES[cause], heard.key[causes == cause])
+        causes[second[causes[second] == 0]] = _CONFLICT  # The tally counts it when it is reported.
         return Filed(blocks, causes, heard.at(causes == _ACROSS))
 
     def count(self, event: str, keys: Ints) -> None:
@@ -109,3 +114,29 @@ class Filing:
             else:
                 causes[at] = _ACROSS if at_edge else _OFF_EDGE
         return ms
+
+
+def _two_values(heard: Heard, values: Floats) -> tuple[Ints, Ints]:
+    """The places of pairs of values that one message with no time gives for one sensor and moment."""
+    at = np.flatnonzero(~heard.dated)
+    if not (np.diff(np.sort(heard.key[at] + heard.message[at] * _SPREAD)) == 0).any():
+        return at[:0], at[:0]
+    at = at[np.lexsort((values[at], heard.ms[at], heard.key[at], heard.message[at]))]
+    first, second = at[:-1], at[1:]
+    same = (column[first] == column[second] for column in (heard.message, heard.key, heard.ms))
+    is_pair = np.logical_and.reduce([*same, values[first] != values[second]])
+    return first[is_pair], second[is_pair]
+
+
+def misplaced(lists: Lists, window: int, term: int, readings: Readings) -> tuple[Ints, Heard]:
+    """Of readings that were placed by an older `Lists.means_term`, finds those that now mean something else.
+
+    Returns their places, and the readings with the stamps that their devices gave them.
+    """
+    heard, known_s, rows = readings.heard(1000 * lists.timing.start_s(window)), lists.timing.start_s(term), []
+    for at in np.flatnonzero(places_in(lists.mean_keys, heard.key & ~KIND_MASK)[1]).tolist():
+        key, is_dated = heard.key.item(at), not readings.stamp.item(at) & 1
+        stamp_s = lists.dating.misread_stamp_s(lists.name_of(key), heard.ms.item(at) / 1000, known_s)
+        if stamp_s is not None:
+            rows.append((at, key, round(1000 * stamp_s), heard.value.item(at), is_dated))
+    return (found := Heard.of(rows)).message, found

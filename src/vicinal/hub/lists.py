@@ -1,7 +1,7 @@
 """The site's sensor lists, indexed for parsers, for filing and for reports.
 
-Readings are kept under keys that come from their ids and kinds alone. So twins that have heard of different
-edits still hold the same readings, and each report is made by the list of its window.
+Readings are kept under keys that come from their ids and kinds alone, and each report is made by the list of
+its window. Only a mean's place depends on the lists, so each block says which lists placed it.
 """
 
 import hashlib
@@ -171,6 +171,8 @@ class Lists:
         self.dating = MeanDating(self._terms, timing)
         self.mean_keys = np.unique(np.array([self.keys.get(each, 0) for each in self.dating.names], np.int64))
         """The `device_key` of each device that has given means."""
+        self.means_term = timing.window_at(self.dating.last_change_s)
+        """The first window of the last term that changed what any sensor's stamps mean, or zero."""
         terms, groups, keys = given.terms, self._groups, self.keys
         # It must not refer to `self`, or a country's old lists would wait for the garbage collector.
         self._index = lru_cache(INDEXES_KEPT)(lambda at: Index([*groups[at].values()], terms[at].kinds, keys))

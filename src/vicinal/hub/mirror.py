@@ -12,8 +12,7 @@ from vicinal.aio import Background
 from vicinal.core.errors import InputError
 from vicinal.hub.core import HubCore
 from vicinal.hub.filing import Now
-from vicinal.hub.log import Log
-from vicinal.hub.readings import Block
+from vicinal.hub.log import Entry, Log
 from vicinal.hub.twins import FORMAT, Feed, Frame, Hello, State
 from vicinal.site.hub_file import HubFile
 from vicinal.site.settings import Hub, authority
@@ -40,7 +39,7 @@ class Mirror:
     ) -> None:
         self._file, self._core, self._log, self._twin_of = file, core, log, twin_of
         self._now, self._heard = now, heard
-        self._feeds: dict[asyncio.StreamWriter, Feed] = {}
+        self._feeds: dict[asyncio.StreamWriter, tuple[str, Feed]] = {}
         self._calls: set[asyncio.StreamWriter] = set()
         self._unsynced, self._synced = 0, asyncio.Event()
         self.errors: dict[str, str] = {}
@@ -72,17 +71,17 @@ class Mirror:
             finally:
                 server.close()
 
-    def committed(self, blocks: list[Block], state: State) -> None:
+    def committed(self, entry: Entry, state: State) -> None:
         self._unsynced = 0
         self._synced.set()
-        for writer, feed in self._feeds.items():
+        for writer, (feed_name, feed) in self._feeds.items():
             if writer.transport.get_write_buffer_size() > BUFFER_BYTES_MAX:
                 writer.transport.abort()
-            _send(writer, feed.frame(blocks, state))
+            _send(writer, feed.frame(entry.blocks_for(feed_name), state))
 
-    def hang_up(self, only_revoked: bool) -> None:
+    def hang_up_on_revoked(self) -> None:
         for writer in (*self._feeds, *self._calls):
-            if not (only_revoked and self._name_of(writer)):
+            if not self._name_of(writer):
                 writer.transport.abort()
 
     def _name_of(self, writer: asyncio.StreamWriter) -> str | None:
@@ -92,13 +91,14 @@ class Mirror:
         core = self._core
         try:
             with contextlib.suppress(*_FAILURES):
-                if not self._name_of(writer):
+                if not (name := self._name_of(writer)):
                     return
                 hello = await _receive(reader, Hello)
                 if hello.site != core.own.site:
                     return
                 window = core.timing.window_at(self._now().wall_s)
-                self._feeds[writer] = feed = Feed(self._log, hello, core.state, window)
+                feed = Feed(self._log, hello, core.state, window)
+                self._feeds[writer] = name, feed
                 _send(writer, feed.frame([], core.state))
                 while not (feed.is_complete or writer.is_closing()):
                     page = await asyncio.to_thread(feed.read_page)

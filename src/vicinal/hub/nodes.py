@@ -120,8 +120,8 @@ class Nodes:
             self._note_stored(batch.reports[receipt.outcomes.index(Outcome.STORED)], receipt.now_s)
         return receipt
 
-    async def witness(self, node: str, proposals_ms: dict[int, int], apart_s: float) -> dict[int, int]:
-        return await self._ask(node, AskWitness(proposals_ms, apart_s), dict[int, int])
+    async def witness(self, node: str, request: AskWitness) -> dict[int, int]:
+        return await self._ask(node, request, dict[int, int])
 
     async def refresh(self, node: str) -> HubLists:
         """Takes up the node's lists, unless those are older. It fetches only the files that it lacks."""

@@ -131,7 +131,7 @@ class Posting:
     def _time_ms(self, post: Post, now: Now) -> int:
         """For one that has no time. Zero if it has been refused, or must first be proposed."""
         ms = round(1000 * post.came_s)
-        if post.tag and self._claims.is_decided(post.tag):
+        if post.tag and self._claims.is_decided(post.tag, ms):
             return self._claims.decide(post.tag, ms)
         if post.may_have_waited or not now.is_proved:
             post.reply(HTTPStatus.SERVICE_UNAVAILABLE, 0, [PAUSED if now.is_proved else NO_CLOCK])
@@ -141,7 +141,7 @@ class Posting:
             self._open.proposed.append(post)
             return 0
         if post.witnessed_ms:
-            if not (ms := self._claims.decide_as_witnessed(post.tag, post.witnessed_ms)):
+            if not (ms := self._claims.decide_as_witnessed(post.tag, ms, post.witnessed_ms)):
                 _refuse([post.reply], UNWITNESSED)
             return ms
         return self._claims.decide(post.tag, ms) if post.tag else ms

@@ -124,13 +124,15 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Bounds on its keys. They are tight once it has been packed."""
     stored_s: float = 0.0
     """When the nodes acknowledged reports with all its readings, by their clock. Zero until then."""
+    term: int | None = None
+    """The `Lists.means_term` that its readings were placed by. None once the nodes have taken them."""
 
     @classmethod
-    def of(cls, window: int, readings: Readings) -> "Block":
+    def of(cls, window: int, readings: Readings, term: int | None = None) -> "Block":
         steps = readings.key.astype("<i8")
         steps[1:] -= readings.key[:-1]
         data = b"".join([steps.tobytes(), readings.stamp.tobytes(), readings.value.tobytes()])
-        return cls(window, compressed(data))
+        return cls(window, compressed(data), term=term)
 
     def readings(self) -> Readings:
         """Raises `Damaged`."""
@@ -142,12 +144,20 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-def packed(window: int, readings: Readings, stored_s: float = 0.0) -> list[Block]:
+def packed(window: int, readings: Readings, stored_s: float = 0.0, term: int | None = None) -> list[Block]:
     """For readings in order."""
     return [
-        Block(window, Block.of(window, each).data, each.key.item(0), each.key.item(-1), stored_s)
+        Block(window, Block.of(window, each).data, each.key.item(0), each.key.item(-1), stored_s, term)
         for each in readings.in_parts(BLOCK_READINGS)
     ]
+
+
+def is_whole(block: Block) -> bool:
+    try:
+        decompressed(block.data)
+    except Damaged:
+        return False
+    return True
 
 
 def compressed(data: bytes) -> bytes:

@@ -7,15 +7,15 @@ they get first. A copy is settled only if it has counted, or once its original i
 its twins which of such a pair it has had stored, and reports a late original only once they could have too.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
+from vicinal.hub.filing import misplaced
 from vicinal.hub.lists import Index, Lists, places_in
 from vicinal.hub.log import Log
 from vicinal.hub.parts import with_parts
@@ -62,6 +62,11 @@ class Job:
     """The next window's copies, for which originals have been passed over."""
     contested: Readings = field(default_factory=lambda: Readings.joined([]))
     """The originals in its reports whose copies are owed."""
+    misplaced: Heard = field(default_factory=lambda: Heard.of([]))
+    """What older lists had put in this window, with the devices' own stamps. File it anew before `settle`."""
+    term: int = 0
+    has_newer: bool = False
+    """Whether a twin has placed any of its blocks by newer lists than its `term`."""
 
     def verdicts(self, failed: Collection[int], stored_s: float) -> list[Block]:
         """For the twins: which readings of pairs across the close the nodes have stored."""
@@ -83,18 +88,6 @@ class Reporter:
         """By window and key, since when a late original has waited for that."""
         self._timing, self._window_ms = timing, 1000 * timing.window_s
         self._log, self._site, self._touch = log, site, Touch(timing)
-        self.damaged = 0
-        """How many blocks have failed their check, and been deleted."""
-
-    def _read(self, blocks: dict[int, Block]) -> list[tuple[Block, Readings]]:
-        sound = []
-        for number, block in blocks.items():
-            try:
-                sound.append((block, block.readings()))
-            except Damaged:
-                self._log.replace([number], [], [])
-                self.damaged += 1
-        return sound
 
     def _of_keys(
         self, window: int, keys: Ints, owed: bool, since_ms: int = 0, only_stored: bool = False
@@ -105,14 +98,14 @@ class Reporter:
         blocks = {
             at: each for at, each in self._log.blocks(wanted).items() if each.stored_s or not only_stored
         }
-        readings = Readings.joined([each for _, each in self._read(blocks)])
+        readings = Readings.joined([each.readings() for each in blocks.values()])
         readings = readings.at(readings.stamp >= 2 * since_ms) if since_ms else readings
         return readings.at(places_in(keys, readings.key)[1])
 
     def job(self, lists: Lists, window: int, is_live: bool, awake_s: float) -> Job:
         """Unless it `is_live`, only those groups are reported that have news for the nodes."""
         index, blocks = lists.index_at(window), self._log.owed(window)
-        sound = self._read(blocks)
+        sound, to_place = _well_placed(lists, blocks.values())
         marks: Ints = np.array([_STORED if block.stored_s else _OWN for block, _ in sound], np.uint8)
         lengths = np.array([len(each.key) for _, each in sound], np.intp)
         readings, marks = Readings.joined([each for _, each in sound]).distinct(marks.repeat(lengths))
@@ -146,6 +139,8 @@ class Reporter:
         if is_live:
             chosen[:-2] |= np.array(self._touch.expected(index, window), bool)
         chosen[[NO_GROUP, NO_NEED]] = False
+        job.misplaced, job.term = to_place, lists.means_term
+        job.has_newer = any((each.term or 0) > job.term for each in blocks.values())
         job.deferred, job.counted, job.contested = deferred, originals.counted, contested
         places = np.flatnonzero(chosen)
         own = readings.at(chosen[groups])
@@ -208,8 +203,10 @@ class Reporter:
         left = np.isin(job.owners, list(failed))
         done = job.fresh.at(~left) if left.any() else job.fresh
         settled = packed(job.window, done, max(stored_s, job.stored_s))
-        owed = [*packed(job.window, job.fresh.at(left)), *packed(job.window, job.deferred)]
-        self._log.replace(job.ids, owed, settled)
+        parts = job.fresh.at(left), job.deferred
+        owed = [block for each in parts for block in packed(job.window, each, term=job.term)]
+        if not (owed and job.has_newer):  # Blocks of two terms must stay apart until the nodes take them.
+            self._log.replace(job.ids, owed, settled)
         return bool(owed)
 
     def arrivals_near(self, keys: Ints, times_ms: Ints, reach_ms: int) -> Heard:
@@ -224,15 +221,33 @@ class Reporter:
     def everything_in(self, window: int) -> tuple[list[int], Readings]:
         """With the ids of the blocks."""
         ids = [row[0] for owed in (True, False) for row in self._log.ranges(window, owed)]
-        return ids, Readings.joined([each for _, each in self._read(self._log.blocks(ids))]).distinct()[0]
+        return ids, Readings.joined([each.readings() for each in self._log.blocks(ids).values()]).distinct()[
+            0
+        ]
 
     def merge(self, window: int) -> None:
         """Joins an open window's loose blocks, so that its close has less to do."""
         loose = {
             at: each for at, each in self._log.owed(window, only_loose=True).items() if not each.stored_s
         }
-        readings = Readings.joined([each for _, each in self._read(loose)])
-        self._log.replace(loose, packed(window, readings.distinct()[0]), [])
+        for term in {each.term for each in loose.values()}:
+            own = {at: each for at, each in loose.items() if each.term == term}
+            readings = Readings.joined([each.readings() for each in own.values()])
+            self._log.replace(own, packed(window, readings.distinct()[0], term=term), [])
+
+
+def _well_placed(lists: Lists, blocks: Iterable[Block]) -> tuple[list[tuple[Block, Readings]], Heard]:
+    """Each block's readings but for the `misplaced` ones, and those."""
+    kept, others = [], []
+    for block in blocks:
+        readings = block.readings()
+        if block.term is not None and block.term < lists.means_term:
+            places, heard = misplaced(lists, block.window, block.term, readings)
+            readings = readings.at(np.delete(np.arange(len(readings.key)), places))
+            others.append(heard)
+        kept.append((block, readings))
+    joined = Heard.joined(others)
+    return kept, joined._replace(message=np.arange(len(joined.key)))
 
 
 def _count_in(ordered: Ints, keys: Ints) -> Ints:

@@ -50,7 +50,6 @@ class Running:
         ]
         self.mirror = Mirror(file, core, log, nodes.twin_of, self.now, self._hear_twin)
         self.upkeep = Upkeep(core, log, uplink, data_dir, self.now, self._rounds)
-        self.upkeep.on_damage = lambda: self.mirror.hang_up(only_revoked=False)
         self._witnesses = Witnesses(nodes, core.posting, self._rounds, self.wake)
         self._uplink, self._has_started, self.is_alone = uplink, False, True
 
@@ -105,7 +104,7 @@ class Running:
         if entry:
             await asyncio.to_thread(self.log.commit, entry)
         now = self.now()
-        self.mirror.committed(entry.own, core.committed(entry, self.log.head, now, self._clock.proved_s()))
+        self.mirror.committed(entry, core.committed(entry, self.log.head, now, self._clock.proved_s()))
         for session in self.sessions:
             session.committed()
         self._rounds.fire()
@@ -125,6 +124,7 @@ class Running:
         self.is_alone = not any(states)
         if all(states):
             self._witnesses.met_s = elapsed_s() - PAUSE_S - SILENCE_S
+        self._witnesses.unmet = [name for name, each in self.core.twins.items() if not each.cursor.run]
         if self.is_alone and not was_alone:
             self._uplink.ask_all()
         self.core.posting.is_shut_out = self._uplink.is_shut_out

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import re
 import signal
 import time
@@ -21,6 +22,7 @@ from vicinal.gateway.inputs.settings import Inputs, read_inputs
 from vicinal.gateway.losses import Saved, sendable
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub import folder
 from vicinal.hub import log as logs
 from vicinal.hub.clock import HubClock
 from vicinal.hub.core import HubCore, Identity
@@ -43,6 +45,9 @@ FORMER_IDS_MAX = 100_000
 SETTLING_S = 10.0
 """After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
 LOST_LOG = "times the log was damaged, and was begun anew from any twin's"
+LOST_ROWS = "times the log had damaged blocks, which are copied again from any twin"
+SALVAGED_BYTES_MAX = 1 << 30
+"""With a twin to copy from, a hub saves no more of a damaged log's blocks, so that it is soon back."""
 
 log = logging.getLogger("vicinal.hub")
 
@@ -70,6 +75,8 @@ class Hub:
 
     async def run(self) -> None:
         with locked(self._data_dir, "hub"):
+            if aside := folder.claim(self._data_dir, self._file.site):
+                self.notices.tell("foreign", f"its data was another site's, and is set aside in {aside}")
             self._clock = HubClock(self._data_dir, self.notices)
             self._nodes = await asyncio.to_thread(Nodes, self._file, self._data_dir)
             self._uplink = Uplink(self._nodes, self._clock, self.tally, self.notices, lambda: self._status)
@@ -149,20 +156,26 @@ class Hub:
         path = self._data_dir / logs.NAME
         while not self._stopping.is_set():
             try:
-                await self._run_on(path)
-            except Damaged as error:
-                self._closed = str(error)
-                self.tally.losses.add(LOST_LOG, f"the old one is {path}.damaged")
-                for each in path.parent.glob(f"{path.name}-*"):
-                    each.unlink()
-                path.replace(f"{path}.damaged")
+                await self._run_or_mend(path)
             except OSError as error:
                 self._closed = f"its disk fails ({error})"
                 log.warning("cannot write the log: %s", error)
                 await asyncio.sleep(REOPEN_S)
 
+    async def _run_or_mend(self, path: Path) -> None:
+        """After any damage, the next run copies the twins' whole logs, and covers for none until it has."""
+        try:
+            await self._run_on(path)
+        except logs.RowsLost as error:
+            self._closed = str(error)
+            self.tally.losses.add(LOST_ROWS, f"check the disk of {path}")
+        except Damaged as error:
+            self._closed, most = str(error), SALVAGED_BYTES_MAX if self._file.twins else math.inf
+            aside = await asyncio.to_thread(logs.begin_anew, path, self._file.site, most)
+            self.tally.losses.add(LOST_LOG, f"the old one is {aside}")
+
     async def _run_on(self, path: Path) -> None:
-        file, own_log = self._file, await asyncio.to_thread(logs.Log, path)
+        file, own_log = self._file, await asyncio.to_thread(logs.Log, path, self._file.site)
         own = Identity(file.site, file.name, tuple(each.name for each in file.twins), file.secret)
         try:
             parts = own, self._inputs, self._lists, own_log, self.tally, self.notices, self._clock.now()
@@ -273,7 +286,7 @@ class Hub:
                 guesses=list(self.notices.guesses),
             )
             if self.running:
-                self.running.mirror.hang_up(only_revoked=True)
+                self.running.mirror.hang_up_on_revoked()
                 self.running.core.admission.shed(self.running.now().awake_s)
             if saved != (losses := self.tally.losses.saved()):
                 await asyncio.to_thread(self._losses.write, saved := losses)

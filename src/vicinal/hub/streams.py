@@ -320,7 +320,7 @@ class Streams:
     def _date(self, stream: Stream, own: Proposal, stretch: Stretch[_Pending], now: Now) -> None:
         record, dates = stream.agreement.decide(own, now)
         self.entry.own.append(record.block(now.wall_s))
-        is_moved, parts = (dates != stretch.start).any(), []
+        is_moved, parts = (dates != stretch.start).any(), list[Heard]()
         for number, item, digests in stretch.items:
             ticks = dates[own.digests.searchsorted(digests)] if is_moved else dates[:1].repeat(len(digests))
             if isinstance(item, Unread):
@@ -329,7 +329,8 @@ class Streams:
             if (is_doubtful := ticks == NO_DATE).any():
                 self._holding.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
                 item = item.at(~is_doubtful[item.message])
-            parts.append(item.timed(ticks * TICK_MS))
+            # `Filing` must tell the messages of different items apart.
+            parts.append(item.timed(ticks * TICK_MS)._replace(message=item.message + (len(parts) << 32)))
             self._holding.release(number, Fate.FILED)
         self._holding.file(Heard.joined(parts), now)
         if stream.agreement.reach(now):

@@ -93,10 +93,13 @@ def _figures(
     starts, run = runs_of(readings.key)
     received = np.diff(starts, append=len(run))
     conflicts, copies = _conflicts_and_copies(readings, starts, run, before, timing)
-    doubtful = np.bincount(run[conflicts], minlength=len(starts)) > 0
+    twice = np.flatnonzero(conflicts)
+    differences = np.abs(readings.value[twice].astype(np.float64) - readings.value[twice - 1])
+    # How far each sensor's sum is off if the other values under the same stamps are the true ones.
+    disputed = np.bincount(run[twice], differences, len(starts))
     if (left_out := conflicts | copies).any():
         heard, readings = np.bincount(run[~left_out], minlength=len(starts)) > 0, readings.at(~left_out)
-        received, doubtful, (starts, run) = received[heard], doubtful[heard], runs_of(readings.key)
+        received, disputed, (starts, run) = received[heard], disputed[heard], runs_of(readings.key)
     keys, taken, size = readings.key[starts], np.diff(starts, append=len(run)), timing.readings
     codes, values = keys & KIND_MASK, readings.value.astype(np.float64)
     mean, leq = np.bincount(run, values) / taken, np.full(len(keys), np.nan)
@@ -107,13 +110,14 @@ def _figures(
     count = _periods_heard(ms, starts, run, taken, timing)
     covers, period_s = _covers(index, keys, window, ms, run, timing)
     received, count = received + count * (covers - 1), np.minimum(count * covers, size)
-    lacking = np.where(count < size, -(-taken * (size - count) // count), doubtful)
+    lacking = np.where(count < size, -(-taken * (size - count) // count), 0)
     lacking = np.maximum(lacking, _holes(ms, run, taken, timing))
     if index.shortest_period_s < timing.period_s:
         listed_s = index.sample_periods_s[index.rows_of(keys)[0]]
-        due = np.where((listed_s > 0) & (listed_s < timing.period_s), timing.window_s // listed_s.clip(1), 0)
-        lacking = np.maximum(lacking, due - taken)
+        listed_ms = np.where(listed_s < timing.period_s, 1000 * listed_s, 0)
+        lacking = np.maximum(lacking, _listed_holes(ms, starts, taken, listed_ms, timing))
     lacking[period_s > 0] = 0
+    lacking = np.maximum(lacking, disputed > 0)
     sd = np.zeros(len(keys))
     if len(at := np.flatnonzero(lacking)):
         squares = np.bincount(run, (values - mean[run]) ** 2)[at].astype(np.float64)
@@ -121,6 +125,7 @@ def _figures(
         spanned_s = (ms[starts[at] + taken[at] - 1] - ms[starts[at]]) / 1000 + timing.period_s
         squares *= np.maximum(timing.window_s / spanned_s, 1)
         sd[at] = _error_sds(index.kinds, codes[at], squares, taken[at], lacking[at], timing)
+        sd[at] = np.maximum(sd[at], disputed[at] / taken[at])
         if size > 1:
             count[at] = np.minimum(count[at], size - 1)
     (suspect := np.zeros(len(keys), bool))[run[sentinels(values)]] = True
@@ -224,6 +229,20 @@ def _holes(stamps: Ints, run: Ints, taken: Ints, timing: Timing) -> Ints:
     has_hole = broken & (usual > 0) & (short >= (1 - 1.5 * JITTER_SHARE) * usual)
     holes[fast] = np.where(has_hole, np.maximum(np.rint(window_ms / usual.clip(1)) - count, 1), 0)
     return holes
+
+
+def _listed_holes(stamps: Ints, starts: Ints, taken: Ints, listed_ms: Ints, timing: Timing) -> Ints:
+    """How many readings each sensor lacks by its listed period. That is zero if it has none.
+
+    If the period does not divide the window, only the gaps and edges tell whether one more was due.
+    """
+    window_ms, gaps = 1000 * timing.window_s, np.diff(stamps, prepend=0)
+    gaps[starts] = 0
+    has_gap = np.maximum.reduceat(gaps, starts) > HOLE_GAPS * listed_ms if len(starts) else taken > 0
+    has_room = (stamps[starts] >= listed_ms) | (stamps[starts + taken - 1] + listed_ms < window_ms)
+    has_room &= taken * listed_ms < window_ms
+    lacking = np.maximum(window_ms // listed_ms.clip(1) - taken, has_gap | has_room)
+    return np.where(listed_ms > 0, lacking, 0)
 
 
 def _error_sds(

@@ -9,10 +9,11 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from vicinal.hub.log import Cursor, Log
+from vicinal.hub.log import DATES, NEEDS, POSTS, Cursor, Log
 from vicinal.hub.readings import Block
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 has no `Block.term`, and no `State.format` or what follows that."""
 SILENCE_S = 1.0
 """A twin that has not answered for so long is no longer waited for."""
 FIRST_SILENCE_S = 2.0
@@ -56,8 +57,13 @@ class State(msgspec.Struct, frozen=True):
     unfit: str = ""
     """Why it could not do the hubs' work alone."""
     floor: int = 0
+    """Its log has dropped blocks of windows before this one, which the twin that gets the frame may lack."""
     inputs: dict[str, str] = {}
     """The digest of each one's settings."""
+    format: int = 1
+    clock_since: int = 0
+    retracted: int = 0
+    """They are `Retractions.clock_since` and `Retractions.newest`."""
 
 
 class Frame(msgspec.Struct, frozen=True):
@@ -88,6 +94,9 @@ class Feed:
         self._began = state.head.serial
         self._first = self._earlier = min(log.serial_of(hello.cursor), self._began)
         self._has_recent, self._after = self._first == self._began, (self._first + 1, 0)
+        self._floor = log.floor_after(self._first)
+        self._unknown = (POSTS, DATES, NEEDS) if hello.format < 2 else ()
+        """A twin of format 1 would keep the blocks of these windows for ever."""
 
     @property
     def is_complete(self) -> bool:
@@ -98,7 +107,7 @@ class Feed:
         return self._log.page(self._after, self._began, self._recent, not self._has_recent)
 
     def catching_up(self, page: tuple[list[Block], tuple[int, int]], state: State) -> Frame:
-        blocks, self._after = page
+        (blocks, self._after), self._floor = page, self._log.floor_after(self._first)
         if self._has_recent:
             self._earlier = min(self._after[0], self._began) - 1 if blocks else self._began
         elif not blocks:
@@ -106,6 +115,8 @@ class Feed:
         return self.frame(blocks, state)
 
     def frame(self, blocks: list[Block], state: State) -> Frame:
+        state = msgspec.structs.replace(state, floor=self._floor)
+        blocks = [each for each in blocks if each.window not in self._unknown]
         return Frame(state, blocks, self._began, self._earlier, self._has_recent)
 
 

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import takewhile
 from pathlib import Path
@@ -14,7 +14,6 @@ import numpy as np
 
 from vicinal.aio import Background, Signal, monotonic_s
 from vicinal.core.errors import Damaged
-from vicinal.core.reports.post_keys import MEMORY_S
 from vicinal.core.timing import FOREVER, HOUR_S, Timing
 from vicinal.hub import claims, retention
 from vicinal.hub.agenda import Task
@@ -25,9 +24,9 @@ from vicinal.hub.filing import Now
 from vicinal.hub.held import Unread, decoded
 from vicinal.hub.holding import Fate
 from vicinal.hub.lists import KIND_MASK
-from vicinal.hub.log import CLAIMS, DATES, NEEDS, POSTS, Cursor, Log
+from vicinal.hub.log import CLAIMS, DATES, NEEDS, POSTS, Log
 from vicinal.hub.parsing import READING_S_MAX
-from vicinal.hub.readings import Heard
+from vicinal.hub.readings import Heard, Readings
 from vicinal.hub.reporting import NO_GROUP, Job, Reporter
 from vicinal.hub.uplink import Uplink
 from vicinal.hub.withholding import never_counted
@@ -43,7 +42,7 @@ UNLISTED = "readings are only in uncounted.csv, as the list of their window lack
 EXPIRED = "readings are only in uncounted.csv, as the nodes did not get them within lateness_days"
 EXPORTED = f"messages are only in {UNREAD}"
 BROKEN = "times a hub's work failed, and its log has the cause"
-DAMAGED = "blocks of the log were damaged, and are being copied again from any twin"
+RETRACTED = "readings are only in uncounted.csv, as a wrong clock had filed them"
 NO_SPACE = "the disk is nearly full, so the oldest windows have left the log, and can take no late readings"
 
 log = logging.getLogger("vicinal.hub")
@@ -67,7 +66,8 @@ class Upkeep:
         """By `device_key`, the devices that only earlier lists had."""
         self._obeyed = log.note("orders", list[tuple[float, ...]], [])
         self._tasks, self._broken = Background(), set[str]()
-        self.on_damage: Callable[[], None] = lambda: None
+        self._in_hand: set[int] = set()
+        """The windows that are being reported."""
         self.delay_s = math.nan
         """From the last live window's close until its reports were stored."""
 
@@ -81,6 +81,9 @@ class Upkeep:
         for chore in self._obey, self._empty_future, self._withhold, self._reread, self._export, self._trim:
             with self._guarding(chore.__name__):
                 await chore()
+        with self._guarding("checking the log"):
+            await self._export_hidden()
+            await asyncio.to_thread(self._log.check_next)
 
     @contextmanager
     def _guarding(self, work: str) -> Iterator[None]:
@@ -113,7 +116,10 @@ class Upkeep:
 
     async def _report(self, task: Task) -> None:
         """A window on which this raises stays owed, and the others go on."""
-        with self._guarding("reporting"):
+        with self._guarding("reporting"), ExitStack() as stack:
+            self._in_hand.add(task.window)
+            stack.callback(self._in_hand.discard, task.window)
+            await self._retract()
             await self._deliver(task)
             return
         self._core.agenda.done(task, True, False, CHORES_S, self._now().awake_s)
@@ -133,6 +139,9 @@ class Upkeep:
             failed.add(NO_GROUP)
         if failed and await self._give_up(job, failed):
             failed.clear()
+        if len(job.misplaced.key):
+            core.holding.file(job.misplaced, self._now())
+            await self._after_commit()
         if job.conflicts:
             core.filing.count("conflicts", np.array(job.conflicts))
         core.streams.entry.own += job.verdicts(result.failed, result.stored_s or self._now().wall_s)
@@ -190,6 +199,7 @@ class Upkeep:
             each: (each[0], range(window_at(each[1]) + 1)) for each in self._uplink.resends
         }
         orders |= {each: (0.0, range(*each[1:])) for each in self._uplink.retractions}
+        await self._retract()
         for order in [each for each in orders if each not in self._obeyed]:
             since_s, windows = orders[order]
             first = max(windows.start, self._oldest())
@@ -198,12 +208,30 @@ class Upkeep:
             core.agenda.add(await asyncio.to_thread(self._log.owed_windows), self._now().awake_s)
             self._obeyed = [*self._obeyed[-ORDERS_KEPT - len(orders) :], order]
             core.streams.entry.notes["orders"] = self._obeyed
-        if damaged := self._reporter.damaged:
-            self._reporter.damaged = 0
-            core.tally.losses.add(DAMAGED, "check the disk", damaged)
-            for twin in core.twins.values():
-                twin.cursor = Cursor()
-            self.on_damage()
+
+    async def _retract(self) -> None:
+        """Returns once the log hides what the nodes' retractions take back, so that no report has it."""
+        retractions, entry = self._core.retractions, self._core.holding.entry
+        for each in sorted(set(self._uplink.retractions).difference(retractions.obeyed, self._obeyed)):
+            retractions.obey(each, entry)
+        if retractions.hidden != self._log.hidden:
+            await self._after_commit()
+
+    async def _export_hidden(self) -> None:
+        core, until_s = self._core, time.monotonic() + CHORES_S
+        for hidden in self._log.hidden:
+            for window in await asyncio.to_thread(self._log.windows_in, range(hidden.first, hidden.end)):
+                while blocks := await asyncio.to_thread(self._log.hidden_in, window):
+                    if window in self._in_hand:  # Its job may have read them, and would put them back.
+                        return
+                    readings = Readings.joined([each.readings() for each in blocks.values()]).distinct()[0]
+                    heard = readings.heard(1000 * core.timing.start_s(window))
+                    if not await self._export_readings(heard, RETRACTED):
+                        return
+                    await asyncio.to_thread(self._log.replace, blocks, [], [])
+                    if time.monotonic() > until_s:
+                        return
+            core.retractions.note_gone(hidden, core.holding.entry)
 
     async def _empty_future(self) -> None:
         """What was filed far ahead of a proved clock came from a wrong one, and must not count later."""
@@ -304,7 +332,7 @@ class Upkeep:
         core, now = self._core, self._now()
         if not now.is_proved:
             return
-        await asyncio.to_thread(self._log.forget_older, CLAIMS, now.wall_s - MEMORY_S)
+        await asyncio.to_thread(self._log.forget_older, CLAIMS, now.wall_s - claims.KEPT_S)
         await asyncio.to_thread(self._log.forget_older, DATES, now.wall_s - RECORDS_KEPT_S)
         sure = self._sure.at(now)
         if self._sure.latest_s > self._noted_s + NOTED_S:

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from vicinal.aio import Background, Signal
 from vicinal.core.errors import Unavailable
+from vicinal.core.sensors.hub_list import AskWitness
 from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.hub.nodes import Nodes
 from vicinal.hub.posting import Posting
@@ -25,6 +26,8 @@ class Witnesses:
         self._tasks, self._calls = Background(), Counter[str]()
         self.met_s = -math.inf
         """When this hub last had the claims of all its twins, by `elapsed_s`."""
+        self.unmet: list[str] = []
+        """See `AskWitness`."""
 
     async def run(self) -> None:
         async with self._tasks:
@@ -51,7 +54,8 @@ class Witnesses:
     async def _ask(self, node: str, proposals_ms: dict[int, int]) -> dict[int, int]:
         self._calls[node] += 1
         try:
-            return await self._nodes.witness(node, proposals_ms, elapsed_s() - self.met_s)
+            request = AskWitness(proposals_ms, elapsed_s() - self.met_s, self.unmet)
+            return await self._nodes.witness(node, request)
         except Unavailable:
             return {}
         finally:

@@ -82,6 +82,8 @@ class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
     """By the tag of each one's `Idempotency-Key`."""
     apart_s: float
     """How long a twin has been out of touch. A node that has started since may lack keys, and takes none."""
+    unmet: list[str] = []
+    """The twins that it has never heard. One that runs may not know of it, and decide with no witness."""
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):

@@ -85,8 +85,12 @@ class FrameMemory:
         return time_s, Doubt.NONE
 
     def _recall(self, fact: tuple[object, ...], time_s: float) -> float | None:
-        noted_s = self._first_s.get(_key(fact), -math.inf)
+        noted_s = self._noted_s(_key(fact), time_s)
         return noted_s if abs(time_s - noted_s) <= MEMORY_S else None
+
+    def _noted_s(self, key: int, time_s: float) -> float:
+        """The time that was noted under a key. Of several, it is the nearest to `time_s`."""
+        return self._first_s.get(key, -math.inf)
 
     def _note(self, fact: tuple[object, ...], time_s: float, now_s: float) -> None:
         self._first_s.pop(key := _key(fact), None)

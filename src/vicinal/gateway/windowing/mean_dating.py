@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.sensors.schedule import Term
-from vicinal.core.sensors.traits import STAMP_SLACK, Traits, period_ends_s
+from vicinal.core.sensors.traits import STAMP_SLACK, ReadingType, Traits, period_ends_s
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.arrivals import SLACK_S
 
@@ -67,6 +67,22 @@ class MeanDating:
         """Each as `ID/KIND` and as its id."""
         self.changed_s = {name: own[1].start_s for name, own in runs.items() if len(own) > 1}
         """When each sensor's period or type first changed."""
+        self.last_change_s = max((own[-1].start_s for own in runs.values() if len(own) > 1), default=0.0)
+
+    def misread_stamp_s(self, name: str, filed_s: float, known_s: float) -> float | None:
+        """For a reading that was filed with only the changes up to `known_s` known.
+
+        Returns its stamp if a later change gives that another meaning.
+        """
+        runs = self._runs.get(name, [])
+        if len(known := [run for run in runs if run.start_s <= known_s]) == len(runs):
+            return None
+        start_s, (period_s, reading_type, _) = known[-1]
+        stamp_s = filed_s + self._period_s if period_s else filed_s
+        if reading_type is ReadingType.MEAN_START:
+            stamp_s -= period_s
+        is_right = filed_s < start_s or self.meanings(name, stamp_s)[:2] == ([Place(filed_s, period_s)], [])
+        return None if is_right else stamp_s
 
     def meanings(self, name: str, stamp_s: float) -> Meanings:
         """`name` is `ID/KIND`."""

@@ -10,6 +10,7 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import VicinalError
+from vicinal.core.reports.post_keys import MEMORY_S
 from vicinal.core.sensors.groups import hub_of, hub_sender, is_group
 from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, AskWitness, Delivery, HubRequest
 from vicinal.node.ingest.handler import Ingest
@@ -94,6 +95,10 @@ class HubIngest(Ingest):
         return [name for names in own for name in names if is_group(name)]
 
     async def _witness(self, request: AskWitness, reply: Reply) -> None:
+        heard_s = (self._hubs[name][0] for name in request.unmet if name in self._hubs)
+        if max(heard_s, default=-math.inf) > monotonic_s() - MEMORY_S:
+            reply(HTTPStatus.SERVICE_UNAVAILABLE, b"a hub that it has never met may have taken these keys")
+            return
         try:
             firsts = await asyncio.to_thread(self._post_keys.first_of, request.proposals_ms, request.apart_s)
         except OSError as error:
