@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tarfile
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from contextlib import contextmanager, suppress
@@ -17,7 +18,7 @@ from unittest.mock import patch
 from tests.ports import free_ports
 from vicinal.testing.minio import Minio
 
-NODES = ("n1", "n2", "n3")
+NODES, HUBS = ("n1", "n2", "n3"), ("h1", "h2")
 VICINAL = (sys.executable, "-m", "vicinal")
 CLOCK = """import time
 real = time.time
@@ -43,13 +44,14 @@ class Running:
     def __init__(self, root, now_s):
         self.root, self.site, self.processes = root, root / "site", {}
         self.releases = {}
-        """By node, gateway or subcommand: the `vicinal` that runs it, if not this Python's."""
+        """By node, hub, gateway or subcommand: the `vicinal` that runs it, if not this Python's."""
         settings = self.site / "site.toml"
         text = re.sub(
             r"(?m)^((?:link_)?port = )\d+", lambda m: f"{m[1]}{free_ports(1)[0]}", settings.read_text()
         )
         settings.write_text(text)
-        self.ports = dict(zip(NODES, map(int, re.findall(r"(?m)^port = (\d+)", text)), strict=True))
+        listed = tomllib.loads(text)
+        self.ports = {each["name"]: each["port"] for each in listed["nodes"] + listed.get("hubs", [])}
         [self.spare_port] = free_ports(1)
         for file in self.site.glob("gateways/*.json"):
             [port] = free_ports(1)
@@ -74,7 +76,8 @@ class Running:
         return time.time() + self._shift_s
 
     def command(self, name, *arguments):
-        vicinal = self.releases.get(arguments[-1] if name in ("central", "gateway") else name, VICINAL)
+        is_service = name in ("central", "hub", "gateway")
+        vicinal = self.releases.get(arguments[-1] if is_service else name, VICINAL)
         return [*vicinal, *name.split(), *map(str, [self.site, *arguments])]
 
     def run(self, *command):
@@ -85,7 +88,9 @@ class Running:
 
     def start(self, *names):
         for name in names:
-            command = ("central", "--node") if name in NODES else ("gateway", "--id")
+            command = (
+                ("central", "--node") if name in NODES else ("hub" if name in HUBS else "gateway", "--id")
+            )
             self.processes[name] = subprocess.Popen(
                 self.command(*command, name), env=self._environment, start_new_session=True
             )
