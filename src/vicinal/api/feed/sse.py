@@ -15,6 +15,7 @@ from aiohttp import web
 
 from vicinal.api.feed import cursor
 from vicinal.api.feed.subscription import Subscription
+from vicinal.api.http.catching_up import CATCHING_UP
 from vicinal.api.http.params import PARTIAL, SELECTION, flag_of, omissions_of, scopes_of, selection_of
 from vicinal.api.http.routing import Param, Route, choice
 from vicinal.api.http.streaming import write
@@ -74,6 +75,7 @@ class Interest:
 
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    request[CATCHING_UP].settle()  # A stream ends if the site changes, and its reader resumes.
     feed = _Feed(node, request, await _interest_of(node, request))
     with node.limits.subscribers, node.limits.requests.stepped_out():
         try:

@@ -8,9 +8,11 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from functools import partial
 from typing import Any, NamedTuple, cast
 
 from vicinal.api.http import admission, fastpath, middleware
+from vicinal.api.http.catching_up import CatchingUp
 from vicinal.api.http.fastpath import ROUTES, Read
 from vicinal.api.http.params import parse_selection
 from vicinal.api.http.turns import FairQueue, overloaded
@@ -59,7 +61,7 @@ class Lane:
         self._refuse(late, overloaded())
         if self._queue.size:
             asyncio.get_running_loop().call_soon(self._rounds.expect, True)
-        alike = defaultdict(list)
+        alike, catching_up = defaultdict(list), CatchingUp(self._node.site)
         for asked in self._admitted(taken):
             alike[asked.read.scope, asked.read.query].append(asked)
         for (scope, query), batch in alike.items():
@@ -72,8 +74,9 @@ class Lane:
                 if cell is None:
                     self._answer_singly(selection, group)
                 else:
+                    making = self._bodies(cell, selection, group, len(batch))
                     self._run(
-                        self._answer(selection, group, self._bodies(cell, selection, group, len(batch)))
+                        self._answer(selection, group, _unless_outdated(catching_up, making, len(group)))
                     )
 
     def _admitted(self, taken: list[Asked]) -> Iterator[Asked]:
@@ -136,7 +139,8 @@ class Lane:
             return [await latest.newest_body(self._node, read.scope, cast(str, read.subject), selection)]
 
         for asked in group:
-            self._run(self._answer(selection, [asked], body_of(asked.read)))
+            making = CatchingUp(self._node.site).run(partial(body_of, asked.read))
+            self._run(self._answer(selection, [asked], making))
 
     def _run(self, work: Coroutine[Any, Any, None]) -> None:
         self._tasks.add(task := asyncio.create_task(work))
@@ -152,3 +156,9 @@ class Lane:
             status, answer = fastpath.refusal(error, asked.read.sender.replies)
             self._node.traffic.count(ROUTES[asked.read.scope], status, time.monotonic() - asked.began_s)
             asked.send(answer)
+
+
+async def _unless_outdated(catching_up: CatchingUp, making: Bodies, count: int) -> list[bytes]:
+    """If the node has taken up a configuration since it chose the cell, each read is answered by itself."""
+    bodies = await making
+    return [b""] * count if catching_up.is_outdated() else bodies

@@ -5,11 +5,12 @@ import logging
 import re
 import time
 from collections.abc import Awaitable, Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from aiohttp import web
 
 from vicinal.api.http import admission
+from vicinal.api.http.catching_up import CATCHING_UP, CatchingUp
 from vicinal.api.http.params import CONFIDENCE
 from vicinal.api.http.routing import Route, json_response
 from vicinal.api.node import ReadNode
@@ -70,7 +71,10 @@ async def _answer(
     if request.query_string:
         _check_names(request, repeatable)
     with gate:
-        return await route.handler(node, request)
+        if route.monitoring or route.method != "GET":
+            return await route.handler(node, request)
+        catching_up = request[CATCHING_UP] = CatchingUp(node.site)
+        return await catching_up.run(partial(route.handler, node, request))
 
 
 def _is_eager(request: web.Request) -> bool:

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from aiohttp import HttpVersion11, web
 
 from vicinal.api.http import admission
+from vicinal.api.http.catching_up import prepare
 from vicinal.core.errors import InputError
 
 PIECE_BYTES = 128 << 10
@@ -36,12 +37,12 @@ async def write(request: web.Request, response: web.StreamResponse, parts: Seque
     Raises `ConnectionError` if the reader has gone, or was dropped for being slow.
     """
     if sum(map(len, parts)) <= PIECE_BYTES:
-        await response.prepare(request)
+        await prepare(request, response)
         await response.write(b"".join(parts))
         return None
     shared, break_off = request.app[LIMITS], request.transport.abort if request.transport else None
     with shared.transfers.sending(parts, break_off) as transfer:  # It may refuse, so the status comes after.
-        await response.prepare(request)
+        await prepare(request, response)
         for piece in _pieces(parts):
             async with shared.pieces:
                 await asyncio.sleep(0)

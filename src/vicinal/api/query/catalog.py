@@ -12,7 +12,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.settings.archive_settings import Address
 from vicinal.core.settings.configuration import Name
-from vicinal.replication.store import NotOnDisk, Value
+from vicinal.replication.store import FOREVER, NotOnDisk, Value
 from vicinal.results.index import Index
 from vicinal.results.selection import Box
 from vicinal.schema.errors import DamagedWindow
@@ -102,6 +102,10 @@ class Catalog:
         plan = self.site.named(cell, None)
         edited = self.site.last_of(plan).parts["city"] is not plan.parts["city"]
         return edited or bool(len(self.index(cell, plan.name).sensors_in(box)))
+
+    def has_ended(self, cell: str) -> bool:
+        """Whether a later plan follows the cell's. That plan may not be due yet."""
+        return self.site.span(cell)[1] < FOREVER
 
     def knows(self, cell: str) -> bool:
         try:

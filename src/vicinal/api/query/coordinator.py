@@ -106,10 +106,16 @@ class Coordinator:
         """This process's time, and the agreed time then."""
 
     async def homes(self, scope: str, name: str) -> list[str]:
-        """The cells that have ever had a sensor or district, newest first. That none has is confirmed too."""
-        if cells := self._catalog.homes(scope, name):
-            return cells
-        await self.take_up_edits()
+        """The cells that have ever had a sensor or district, newest first.
+
+        If the last plan has none of them, an edit that this node has missed may have added it. The cells of
+        earlier plans need not know of that edit, so a present one is asked.
+        """
+        cells = self._catalog.homes(scope, name)
+        if not cells:
+            await self.take_up_edits()
+        elif self._catalog.has_ended(cells[0]):
+            await self.require_any_cell()
         if cells := self._catalog.homes(scope, name):
             return cells
         raise NotFound(f"there is no {scope} {name!r}")
@@ -174,6 +180,11 @@ class Coordinator:
                 return await first_good(background, attempts, stagger_s=Fetch.patience_s)
         except Unavailable:
             return False
+
+    async def require_any_cell(self) -> None:
+        """A node that can confirm no cell at all is likely cut off. It refuses, so that another is asked."""
+        if not await self.is_current():
+            raise Unavailable(f"node {self._name} can confirm no cell")
 
     async def newest(self, cell: str, detail: bool = False) -> Entry | None:
         if likely := self.likely.get((cell, detail)):

@@ -122,7 +122,7 @@ def newest_cell(node: ReadNode, scope: str, name: str) -> str | None:
     """The one cell of the last plan that has had this id. None if there are several, or it is unknown."""
     homes = node.catalog.homes(scope, name)
     several = len(homes) > 1 and node.site.span(homes[0]) == node.site.span(homes[1])
-    return homes[0] if homes and not several else None
+    return homes[0] if homes and not (several or node.catalog.has_ended(homes[0])) else None
 
 
 def newest_bodies(

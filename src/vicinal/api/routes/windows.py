@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from vicinal.api.http import admission
+from vicinal.api.http.catching_up import CATCHING_UP
 from vicinal.api.http.params import (
     PARTIAL,
     SELECTION,
@@ -68,7 +69,7 @@ async def window(node: ReadNode, request: web.Request, scope: str = "sensor,dist
     if only is not None and not node.catalog.knows(only):
         raise NotFound(f"there is no cell {only!r}")
     start, detail = request.match_info.get("start", "latest"), scopes != ("district",)
-    wait = _Wait(node.limits.waiters, time.monotonic() + wait_s)
+    wait = _Wait(node.limits.waiters, request[CATCHING_UP].began_s + wait_s)
     omissions = omissions_of(node, request, excerpt.form)
 
     def cells_of(plan: Plan) -> list[str]:

@@ -2,7 +2,7 @@
 
 So a node stores an edit before any report, vote or block that names it, whichever way that comes. An edit is
 in use from the first thing that the node does in one of its windows. One that changes a cell's replicas, the
-time or the level, is in use at once.
+time, the level or the floor of earlier versions, is in use at once.
 """
 
 from collections.abc import Awaitable, Callable
@@ -36,8 +36,9 @@ class EpochCheck:
 
     def take_up(self, configuration: Configuration) -> None:
         self.note_window(self._newest_window)
-        raises_level = configuration.level > self._site.configurations[configuration.number - 2].level
-        if configuration.reassigned or configuration.time or raises_level:
+        before = self._site.configurations[configuration.number - 2]
+        raises = configuration.level > before.level or configuration.pool.rebuilds != before.pool.rebuilds
+        if configuration.reassigned or configuration.time or raises:
             self.edit_in_use = configuration.number
         self._installed.fire()
 
