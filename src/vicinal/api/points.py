@@ -28,6 +28,7 @@ from vicinal.places.locator import Locator
 from vicinal.results.block import SensorRows, View
 from vicinal.results.selection import Selection
 from vicinal.results.table import place_values
+from vicinal.site.plan import Configuration
 
 WINDOWS_KEPT, LOCATORS_KEPT = 2 * CELLS_PREPARED_MAX, 4
 GATHER_S = 0.015
@@ -47,22 +48,21 @@ class Points:
         self._windows: Prepared = LRUCache(WINDOWS_KEPT)
         self._locators: Prepared = LRUCache(LOCATORS_KEPT)
 
-    async def cell_of(self, cells: list[str], spot: Spot) -> str:
-        """The cell, among those of one plan, that has the nearest sensor."""
-        if len(cells) == 1:
+    async def cell_of(self, listed: Configuration, spot: Spot) -> str:
+        """The cell that has the nearest sensor of that configuration's list."""
+        if len(cells := [cell.id for cell in listed.cells]) == 1:
             return cells[0]
-        name = self._catalog.last_name(cells[0])
-        making = partial(Locator, cells, partial(self._sensors, name))
-        locator: Locator = await self._once(self._locators, name, making)
+        making = partial(Locator, cells, partial(self._sensors, listed.name))
+        locator: Locator = await self._once(self._locators, listed.name, making)
         while (found := locator.cells_of(_positions([spot]))[0]) is None:
             await asyncio.get_running_loop().run_in_executor(self._thread, locator.load_wanted)
         return found
 
-    def cells_of(self, cells: list[str], spots: list[Spot]) -> list[str | None]:
+    def cells_of(self, listed: Configuration, spots: list[Spot]) -> list[str | None]:
         """`cell_of` each spot, or None where that would have to wait."""
-        if len(cells) == 1:
-            return [cells[0]] * len(spots)
-        making = self._locators.get(self._catalog.last_name(cells[0]))
+        if len(listed.cells) == 1:
+            return [listed.cells[0].id] * len(spots)
+        making = self._locators.get(listed.name)
         if not (making and making.done()):
             return [None] * len(spots)
         locator: Locator = making.result()

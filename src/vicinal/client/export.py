@@ -84,6 +84,15 @@ class _Part:
     spans: set[int]
 
 
+@dataclass(frozen=True)
+class _List:
+    """A cell's list, which is in force in the windows [first, end)."""
+
+    first: int
+    end: int
+    index: Index
+
+
 class Export:
     """The periods that start in [start_s, end_s), each at the newest version when it is read."""
 
@@ -294,31 +303,31 @@ class Export:
         query |= {"likely": True} if choice.selection.likely else {}
         dated = self._lists_differ(parts[0]) if len(parts) == 1 else choice.coordinates or choice.traits
         period = (start_s, end_s + PERIOD_S_MAX[choice.step]) if dated else None
-        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope, period)]
-        changes = sorted({window for window, _ in lists})
+        lists = [each for part in parts for each in self._dated_lists(part.cell, scope, period)]
+        changes = sorted({each.first for each in lists})
         for table in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
             in_force = np.searchsorted(changes[1:], starts_s // self.timing.window_s, "right")
             for place in np.unique(in_force).tolist():
-                indexes = _nearest_first(lists, changes[place])
+                indexes = _in_force_first(lists, changes[place])
                 wanted = (in_force == place) & (starts_s >= self._start_s)
                 # An id may have a sensor of another kind in another cell, which has a job of its own.
                 wanted &= scope != "sensor" or _places(table, scope, indexes) >= 0
                 yield self._finished(table.filter(wanted), scope, indexes)
 
-    def _dated_indexes(
-        self, cell: CellInfo, scope: str, period: tuple[float, float] | None
-    ) -> list[tuple[int, Index]]:
-        """Each list with its first window, or with zero where it does not matter which list has an id."""
-        indexes, dates = self._indexes(cell, scope), cell.sensor_lists_from if period else []
-        if not (period and indexes and self._has_many_lists(cell)):
-            return list(zip(dates or itertools.repeat(0), indexes, strict=False))
+    def _dated_lists(self, cell: CellInfo, scope: str, period: tuple[float, float] | None) -> list[_List]:
+        """With no `period` it does not matter which list has an id, so none has any windows."""
+        indexes, dates = self._indexes(cell, scope), cell.sensor_lists_from
+        if not (period and indexes and dates):
+            return [_List(0, 0, index) for index in indexes]
+        spans = list(zip(dates, [*dates[1:], cell.end_window or FOREVER], strict=True))
+        if not self._has_many_lists(cell):
+            return [_List(*span, index) for span, index in zip(spans, indexes, strict=True)]
         first, last = map(self.timing.window_at, (period[0] - PERIOD_S_MAX[self._choice.step], period[1]))
-        spans = zip(cell.sensor_lists, dates, [*dates[1:], cell.end_window or FOREVER], strict=True)
-        due = [(start, number) for number, start, end in spans if max(start, first) < min(end, last + 1)]
-        return [
-            (-1, indexes[0]),
-            *((start, self._index(cell.id, number, self._only(scope))) for start, number in due),
+        return [_List(0, 0, indexes[0])] + [
+            _List(start, end, self._index(cell.id, number, self._only(scope)))
+            for number, (start, end) in zip(cell.sensor_lists, spans, strict=True)
+            if max(start, first) < min(end, last + 1)
         ]
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
@@ -393,10 +402,11 @@ def _traits_of(index: Index) -> pa.Table:
     return pa.Table.from_pylist(rows, pa.schema(TRAIT_COLUMNS)).take(places)
 
 
-def _nearest_first(lists: list[tuple[int, Index]], window: int) -> list[Index]:
-    """The lists that begin at `window`, then later ones for what was added since, then earlier ones."""
-    ordered = sorted(lists, key=lambda each: (each[0] >= window, -abs(each[0] - window)))
-    return [index for _, index in reversed(ordered)]
+def _in_force_first(lists: list[_List], window: int) -> list[Index]:
+    """The lists in force at `window`, then later ones for what was added since, then earlier ones."""
+    later = sorted((each for each in lists if each.end > window), key=lambda each: each.first)
+    earlier = sorted((each for each in lists if each.end <= window), key=lambda each: each.end)
+    return [each.index for each in later + earlier[::-1]]
 
 
 def confirmed_cells(client: Client) -> Cells:

@@ -46,8 +46,7 @@ async def _by_id(route: Route, scope: str, node: ReadNode, request: web.Request)
 async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
     if _is_then(node, request):
         window = node.site.timing.window_at(time_s(request.query["at"], "at"))
-        cells = [cell.id for cell in node.site.plan_at(window).cells]
-        cell = await node.points.cell_of(cells, places.spot_of(request))
+        cell = await node.points.cell_of(node.site.due(window), places.spot_of(request))
         _check_published(await node.reads.window(cell, window))
     return await places.point(node, request)
 

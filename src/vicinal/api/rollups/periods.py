@@ -79,17 +79,21 @@ async def collect(node: ReadNode, subject: Subject, runs: list[list[Period]]) ->
         return [[] for run in runs for _ in run]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
     shared = [any(run[0][0] < recut < run[-1][1] for recut in recuts) for run in ranges for _ in run]
-    # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
-    # a row, their states all held when that one answered.
+    # A row is made of one cell of each plan, and no claim covers two cells. So the plans are asked in turn.
+    # Once all but one have repeated themselves in a row, each row's states held when that one answered.
+    plans = [list(cells) for _, cells in itertools.groupby(asked, lambda each: node.site.span(each[0]))]
     latest: dict[str, list[list[Tallied]]] = {}
     repeats = 0
-    for cell, pieces, request in asked * COLLECTS_MAX:
-        answers, before = iter(await _ask(node, cell, request)), latest.get(cell)
-        latest[cell] = [list(filter(None, itertools.islice(answers, len(wanted)))) for wanted in pieces]
-        same = before and all(itertools.compress(map(eq, before, latest[cell]), shared))
-        repeats = repeats + 1 if same else 0
-        if len(latest) == len(asked) and (repeats >= len(asked) - 1 or not any(shared)):
-            return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
+    for cells in plans[::-1] * COLLECTS_MAX:
+        is_same = True
+        for cell, pieces, request in cells:
+            answers, before = iter(await _ask(node, cell, request)), latest.get(cell)
+            latest[cell] = [list(filter(None, itertools.islice(answers, len(wanted)))) for wanted in pieces]
+            is_same &= before is not None and all(itertools.compress(map(eq, before, latest[cell]), shared))
+        repeats = repeats + 1 if is_same else 0
+        if len(latest) == len(asked) and (repeats >= len(plans) - 1 or not any(shared)):
+            in_order = (latest[cell] for cell, _, _ in asked)
+            return [list(itertools.chain(*parts)) for parts in zip(*in_order, strict=True)]
     raise Unavailable("this period spans a change of plan and is being revised; try again")
 
 

@@ -21,7 +21,7 @@ from vicinal.places.exposure import Exposure, exposures
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotPublished
 from vicinal.schema.text import number, time_s
-from vicinal.site.plan import Plan
+from vicinal.site.plan import Configuration, Plan
 
 DEGREES = {"lat": 90, "lon": 180}
 CELLS_ALONE_MAX = 8
@@ -44,7 +44,7 @@ async def point(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def point_body(node: ReadNode, spot: Spot, selection: Selection, at: str | None = None) -> bytes:
     window, plans = _when(node, at)
     for plan in plans:
-        cell = await node.points.cell_of([cell.id for cell in plan.cells], spot)
+        cell = await _cell_of(node, plan, window, spot)
         ask = node.reads.ask if _is_shared(node, plan) else node.point
         if body := await ask(cell, Point(window, spot, selection)):
             return cast(bytes, body)
@@ -53,7 +53,30 @@ async def point_body(node: ReadNode, spot: Spot, selection: Selection, at: str |
 
 def newest_cells(node: ReadNode, spots: list[Spot]) -> list[str | None]:
     """Each spot's cell in the last plan, or None where it is not known at once."""
-    return node.points.cells_of([cell.id for cell in node.site.plans[-1].cells], spots)
+    listed = _listed(node, node.site.plans[-1], None)
+    cells = node.points.cells_of(listed, spots)
+    return [cell if cell and _has_reached(node, cell, listed) else None for cell in cells]
+
+
+async def _cell_of(node: ReadNode, plan: Plan, window: int | None, spot: Spot) -> str:
+    """The cell that has the nearest sensor, by the list of that window or of the newest that is published."""
+    cell = await node.points.cell_of(listed := _listed(node, plan, window), spot)
+    if window is None and not _has_reached(node, cell, listed) and (newest := await node.reads.newest(cell)):
+        return await node.points.cell_of(_listed(node, plan, newest.window), spot)
+    return cell
+
+
+def _listed(node: ReadNode, plan: Plan, window: int | None) -> Configuration:
+    """The plan's configuration that is due in that window or else now, or the nearest to being so."""
+    due = node.due() if window is None else node.site.due(window)
+    return node.site.configurations[min(max(due.number, plan.number), node.site.last_of(plan).number) - 1]
+
+
+def _has_reached(node: ReadNode, cell: str, listed: Configuration) -> bool:
+    """Whether the cell's newest window is known to be of no earlier list."""
+    return (
+        len(listed.cells) == 1 or not listed.edit or node.reads.newest_heard_of(cell) >= listed.first_window
+    )
 
 
 def newest_bodies(
