@@ -21,6 +21,8 @@ WORKERS = 2
 QUEUED_MAX = 32
 SECOND_AFTER_S = 0.2
 """A worker holds every cell's sensors, so another starts only once a job has waited this long."""
+STUCK_S = 6.0
+"""A job that gets no processor time at all, as on a disk that hangs, is given up within this."""
 
 Args = ParamSpec("Args")
 Result = TypeVar("Result")
@@ -88,7 +90,19 @@ class Workers:
         finally:
             self.queued -= 1
             impatience.cancel()
-        return await outcome(self._spawn(worker, job, *args, **kwargs))
+        call = self._spawn(worker, job, *args, **kwargs)
+        if self.for_archive is not self:  # A child that waits for a store has that store's time limits.
+            self._background.attempt(self._replace_if_stuck(worker, call))
+        return await outcome(call)
+
+    async def _replace_if_stuck(self, worker: Worker, call: asyncio.Task[Any]) -> None:
+        """Ends a child that gets nowhere with its job, so that the reader is refused and asks elsewhere."""
+        before_s = -1.0
+        while not (await asyncio.wait([call], timeout=STUCK_S / 2))[0]:
+            if (now_s := worker.cpu_s()) == before_s:
+                return worker.kill()
+            before_s = now_s
+        return None
 
     async def close(self) -> None:
         if self.for_archive is not self:

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from vicinal.client.transport import Transport
-from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.errors import InputError, VicinalError
 from vicinal.core.timing import DEADLINE_S
 from vicinal.schema.errors import Overloaded, RateLimited
 from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
@@ -85,17 +85,21 @@ def survey(transport: Transport, names: list[str], endings: tuple[int, str] | No
 
     def ask(name: str, url: str) -> NodeView:
         try:
-            body = transport.get_from(url, "/v1/status", PATIENCE_S).body
-        except Unavailable as error:
+            status = msgspec.json.decode(transport.get_from(url, "/v1/status", PATIENCE_S).body, type=Status)
+        except (VicinalError, msgspec.DecodeError) as error:
+            if isinstance(error, InputError):
+                refusals.append(error)
             return NodeView(name, url, str(error), None, isinstance(error, Overloaded | RateLimited))
-        status = msgspec.json.decode(body, type=Status)
         if endings and status.endings and status.endings != endings and status.endings[0] <= endings[0]:
             status.problems.append("it still admits a credential that has ended; run `vicinal apply`")
         return NodeView(name, url, None, status)
 
+    refusals: list[InputError] = []
     with ThreadPoolExecutor(NODES_AT_ONCE) as pool:
         nodes = list(pool.map(ask, names, transport.urls))
         informed = max((node.status for node in nodes if node.status), key=_knowledge, default=None)
+        if refusals and not informed:  # A node that is cut off may not know a new token.
+            raise refusals[0]
         if informed:
             added = {name: url for name, url in informed.nodes.items() if name not in names}
             nodes += pool.map(ask, added, added.values())

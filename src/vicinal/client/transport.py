@@ -234,4 +234,10 @@ def _error(response: HTTPResponse) -> Exception:
         refusal = msgspec.json.decode(response.read(), type=Refusal)
     except msgspec.DecodeError:
         return Unavailable(f"HTTP {response.status} {response.reason}")
-    return error_of(refusal.error, refusal.detail)
+    error = error_of(refusal.error, refusal.detail)
+    # Whatever keeps this node from answering, such as a damaged file, another may not have it.
+    return (
+        Unavailable(refusal.detail)
+        if response.status >= 500 and not isinstance(error, Unavailable)
+        else error
+    )

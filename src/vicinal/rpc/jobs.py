@@ -59,6 +59,11 @@ class JobProcess:
             return sum(psutil.Process(self._pid).cpu_times()[:2]) if self._connection else 0.0
         return 0.0
 
+    def kill(self) -> None:
+        """Hangs up, so that the job under way raises `Unavailable` and ends the child."""
+        if self._connection:
+            self._connection.close()
+
     async def stop(self) -> None:
         self._connection = None
         await self._running.aclose()

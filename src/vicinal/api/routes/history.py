@@ -95,6 +95,7 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
 
 async def gaps(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cells = [cell for cell, _, _ in node.catalog.cells_over(0, FOREVER)]
+    await node.reads.require_any_cell()
     unconfirmed, missed = await gather([gaps_in(node, cells), missed_in(node, cells)])
     return json_response(Gaps(in_time(node.site.timing, unconfirmed, missed)))
 

@@ -44,6 +44,8 @@ async def outages(node: ReadNode, request: web.Request) -> web.Response:
     if state == "past" and end is not None and end + hold_windows(timing) < now - 1:
         at = end + hold_windows(timing)  # They were all known by then, so no later page need be read.
     found = await views.find(node, first, at)
+    if found.unread:
+        await node.reads.require_any_cell()
     chosen = [each for each in found.incidents if district is None or _has_sensors_in(district, each, found)]
     present = [each for each in chosen if each.end == FOREVER and state != "past"]
     present.sort(key=lambda each: -len(each.silences))
