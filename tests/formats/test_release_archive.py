@@ -30,5 +30,8 @@ def test_its_hot_evicted_and_expired_hours_read_the_same(tmp_path, release, rest
                 site.get("/healthz", node)
             site.run("apply")
         for (path, columns), node in zip(expected["results"].items(), itertools.cycle(NODES)):
-            assert same(to_rows(columns), site.rows(path, node)), path
+            old, new = to_rows(columns), site.rows(path, node)
+            if restored and release == "2aa65bc0":  # From level 4, a restore raises earlier versions.
+                assert all(was.pop("version") < now["version"] for was, now in zip(old, new, strict=True))
+            assert same(old, new), path
         assert {query: site.run("sql", query) for query in expected["sql"]} == expected["sql"]
