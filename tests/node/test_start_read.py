@@ -565,6 +565,42 @@ def test_nodes_that_were_all_emptied_count_as_restored_so_that_receivers_are_tol
     play(story)
 
 
+@pytest.mark.parametrize("has_changed", [False, True])
+@pytest.mark.parametrize("emptied", [(), ("n4", "n5", "n6")])
+def test_emptied_nodes_remember_it_though_others_make_them_sound(play, emptied, has_changed):
+    async def story(site):
+        await site.start()
+        site.report()
+        if has_changed:
+            await site.calibrate()
+        for _ in range(2):  # The second time, every node has only its disk to go by.
+            await site.stop()
+            await site.start()
+            if emptied and not site.nodes["n4"].restored_s():
+                await site.lose("empty", *emptied)
+                await site.stop()
+                await site.start()
+        assert len(site.acting()) == 6
+        assert {name for name, node in site.nodes.items() if node.restored_s()} == set(emptied)
+
+    play(story, 6)
+
+
+def test_emptied_nodes_learn_it_from_the_one_that_apply_released_before_they_started(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.lose("empty")
+        await site.start("n1")
+        site.report(1)
+        with suppress(Unavailable):
+            await site.apply()
+        await site.start("n2", "n3")
+        assert len(site.acting()) == 3 and all(node.restored_s() for node in site.nodes.values())
+
+    play(story)
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty", "restored", "copied"])
 def test_a_gateway_is_enough_for_a_lone_node_on_a_bundle_only_if_it_kept_its_disk(play, disk):
     async def story(site):

@@ -184,7 +184,7 @@ class NodeServices:
     raises_floors: Callable[[], bool] = lambda: False
     """Whether the site gives the cell a floor once all its replicas have lost their disks."""
     restored_s: Callable[[], float | None] = lambda: 0.0
-    """`DiskMarks.restored_s`, or when all the site's disks were found empty. None until the node knows."""
+    """`DiskMarks.restored_s`, or else when this disk was found to be emptied. None until the node knows."""
     on_damage: Callable[[], None] = lambda: None
     """Called when the cell's worker cannot read something, which need not be the replica's own."""
 

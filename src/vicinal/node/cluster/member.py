@@ -235,7 +235,7 @@ class Member:
         waits = start_read.disk is not Disk.SOUND and start_read.refusal(
             node.present_window(), node.running_s()
         )
-        return None if waits else restored_s(node.data_dir)
+        return None if waits else restored_s(node.data_dir) or start_read.emptied_s()
 
     def _hear_news(self, peer: str, asked_s: float, news: News) -> None:
         self._hear_time(peer, asked_s, news)

@@ -10,11 +10,11 @@ left, only the operator ends the wait.
 | Its disk is    | because                                  | It becomes sound by a read, the operator, or  |
 |----------------|------------------------------------------|-----------------------------------------------|
 | `NEW`          | it is empty, and the site has no change  | any sound node, or a gateway that is new too  |
-| `EMPTIED`      | a gateway showed that the site had run   | any sound node, while the site has no change  |
+| `EMPTIED`      | a gateway or a peer knew that it had run | any sound node, while the site has no change  |
 | `LOST`         | it was restored, or is empty and not new | nothing else                                  |
 
 `NEW` nodes count for each other, so that a site's first start needs no command. They first give gateways a
-moment to show that it is none.
+moment to show that it is none. A disk remembers that it was `EMPTIED` or `LOST`, whoever makes it sound.
 
 A read that includes a lost disk has no margin for an edit that was never confirmed, or for a second loss. So
 until it has heard every registrar, such a node also stops if a gateway knows of a change that it lacks.
@@ -32,6 +32,7 @@ has its own reason to think that it lacks something.
 
 import hashlib
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -51,6 +52,7 @@ from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.maintenance.restoration import is_restored, note_restoration
+from vicinal.storage.provenance import read_provenance, write_provenance
 
 log = logging.getLogger(__name__)
 SPREAD_S = 5.0
@@ -95,6 +97,7 @@ class StartRead:
         """The quorums that it has read from, and the disks that it took for sound."""
         self._awaits_gateway = self._may_be_outdated = self._on_bundle
         self._written_off = datadir.read_written_off(data_dir)
+        self._provenance = read_provenance(data_dir)
         self._claims: dict[str, _Claim] = {}
         """The two highest, by who made them."""
 
@@ -104,7 +107,17 @@ class StartRead:
         return Disk.LOST if changed and self._disk is not Disk.SOUND else self._disk
 
     def standing(self) -> Standing:
-        return Standing(self.disk, b"" if self._site.newest.signed_settings else _digest(self._site.founding))
+        """A node that was emptied has forgotten which others had run, so it names all."""
+        founding = b"" if self._site.newest.signed_settings else _digest(self._site.founding)
+        if self._provenance.emptied_s:
+            return Standing(self.disk, founding, tuple(node.name for node in self._site.settings.nodes))
+        return Standing(self.disk, founding, self._provenance.sound_peers)
+
+    def emptied_s(self) -> float:
+        """When the node learned that its disk is not its first, or zero."""
+        if self.disk in (Disk.EMPTIED, Disk.LOST) and not self._provenance.emptied_s:
+            self._remember(emptied_s=time.time())
+        return self._provenance.emptied_s
 
     def is_done(self) -> bool:
         """Whether it has read from the registrars of the newest plan."""
@@ -210,10 +223,15 @@ class StartRead:
         earlier = self._answers.get(peer)
         first_s = earlier.first_s if earlier and earlier.state.boot == state.boot else monotonic_s()
         self._answers[peer] = _Answers(first_s, asked_s, state)
+        theirs = state.standing
+        if theirs.disk is Disk.SOUND and peer not in self._provenance.sound_peers:
+            self._remember(sound_peers=(*self._provenance.sound_peers, peer))
+        if self.disk is Disk.NEW and self._name in theirs.have_run:
+            self._set_disk(Disk.EMPTIED)
         if self.is_outdated():
             return
         unchanged = self.disk in (Disk.NEW, Disk.EMPTIED)
-        if unchanged and state.standing == Standing(Disk.SOUND, self.standing().founding):
+        if unchanged and (theirs.disk, theirs.founding) == (Disk.SOUND, self.standing().founding):
             self._set_disk(Disk.SOUND)
         if self._disk is not Disk.SOUND and self._is_met(self._registrars(), (Disk.SOUND,)):
             self._set_disk(Disk.SOUND)
@@ -340,8 +358,16 @@ class StartRead:
         peers = (self._answers[node] for node in quorum.nodes if node in self._answers)
         return all(own in (b"", each.state.standing.founding) for each in peers)
 
+    def _remember(self, **facts: object) -> None:
+        self._provenance = msgspec.structs.replace(self._provenance, **facts)
+        try:
+            write_provenance(self._data_dir, self._provenance)
+        except OSError as error:
+            log.warning("its next start will not know which disks were replaced: %s", error)
+
     def _set_disk(self, disk: Disk) -> None:
         if disk is not self._disk:
+            self.emptied_s()  # It must be on the disk before the mark of a lost one goes.
             self._disk = disk
             try:
                 datadir.write_disk(self._data_dir, disk)

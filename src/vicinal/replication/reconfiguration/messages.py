@@ -26,6 +26,8 @@ class Standing(Message, frozen=True, tag="NodeStanding"):
     disk: Disk = Disk.SOUND
     founding: bytes = b""
     """The digest of its shared settings, until the chain has any."""
+    have_run: tuple[str, ...] = ()
+    """The nodes that it knows to have run. Releases before level 5 neither send nor read it."""
 
 
 class AcceptorState(Message, frozen=True, tag="Notes"):
