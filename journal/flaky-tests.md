@@ -45,3 +45,15 @@ But the test went by the operator's folder, which had not heard of it. It now wa
 
 A further, partial reading by models found four races in `test_edits.py` and `test_clocks.py`, which took a window for exact or an outage for saved too soon.
 Another model read those fixes, and found them as strict. The alerts' live test still needs single reads to succeed after a kill, so starved nodes may fail it.
+
+## Three that failed on 0.4.0.dev3
+
+| Test | Cause | Change |
+|---|---|---|
+| `datagrams/test_server.py`, many callers | A burst test's server answered closed ports, which this test's unconnected sockets had since been given | The callers are connected. As root, each worker has a network namespace of its own, so no other worker's datagram or port can reach it |
+| `archive/test_lost_changes.py`, the store down | It compared two messages that held the real disk's free space | The rig fixes that figure |
+| `hub/test_nodes.py`, no sign of a lost disk | The test was wrong, by reading. A batch has a schedule only after a receipt with `STORED`. The site has three cells, so one can store its reports while another asks for a second try, and that try rightly has a schedule. 24 runs on crowded cores did not show it again | It asserts that no batch has one before the first such receipt, and every batch after |
+
+Those 24 runs, at a load of 120, **failed** three times in other ways. One single post got no receipt, and is now repeated like the test's others. Twice a killed node's children had not ended after 90 s, which was not traced.
+
+Ports had four schemes, and now all come from `tests/ports.py`. A failure is named at once, and its output kept in `build/failures/`.

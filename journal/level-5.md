@@ -5,3 +5,4 @@
 
 | Change | Version | Until the site is at level 5 |
 |---|---|---|
+| A node's `provenance`: when its disk was emptied, and which peers it has heard sound | 1 | Written at any level. Earlier releases ignore the file, and the last field of `Standing` |
