@@ -205,6 +205,7 @@ def test_status_names_silent_gateways_without_waiting_for_a_slow_order_of_repair
 
     town.publish(2)
     town.publish(5, silent=BORDER)
+    town.rig.await_worker("n1")
     transport = town.rig.client().transport
     assert len(survey(transport, town.rig.names).outages) == 1
     monkeypatch.setattr("vicinal.api.outages.ranking.Ranker.order", slow_order)
