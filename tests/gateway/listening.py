@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import json
+
+import aiohttp
 
 from tests.gateway.centre import until
 from vicinal.gateway.inputs.settings import read_inputs
@@ -40,3 +43,17 @@ fields = {{ x = {{ kind = "temperature", scale = {} }} }}
 
 def is_drained(core, sources=1):
     return (core.spool.data_dir / "sessions").read_bytes().count(b'"vicinal') == sources
+
+
+@contextlib.asynccontextmanager
+async def posting(centre):
+    async def post(body, **headers):
+        url, data = f"http://127.0.0.1:{centre.file.udp_port}/v1/readings", body
+        if not isinstance(body, bytes):
+            data = json.dumps(body).encode()
+        headers = {"Authorization": "Bearer sixteen characters"} | headers
+        async with session.post(url, data=data, headers=headers) as answer:
+            return answer.status, await answer.text()
+
+    async with gateway_of(centre, '[http]\ntoken = "sixteen characters"'), aiohttp.ClientSession() as session:
+        yield post

@@ -8,9 +8,11 @@ import shutil
 import pytest
 import uvloop
 
+from tests.gateway.centre import Centre
 from tests.gateway.completing import START, Street
-from tests.gateway.test_inputs import centre, posting  # noqa: F401
+from tests.gateway.listening import posting
 from vicinal.core.reports.report import Outcome
+from vicinal.core.timing import Timing
 from vicinal.gateway import control, intake
 from vicinal.gateway.inputs.unsettled import Unsettled
 from vicinal.gateway.notices import Notices
@@ -20,12 +22,17 @@ from vicinal.gateway.spool.spool import read_spool
 UNDATED = [{"n": "s000", "v": 20}]
 
 
+@pytest.fixture
+def centre(tmp_path):
+    return Centre(tmp_path, Timing(1, 1))
+
+
 def fail(*_):
     raise OSError(errno.EIO, "Input/output error")
 
 
 @pytest.mark.parametrize("can_erase", [True, False])
-def test_posts_that_got_503_for_a_failed_sync_are_not_filed_from_the_log(centre, monkeypatch, can_erase):  # noqa: F811
+def test_posts_that_got_503_for_a_failed_sync_are_not_filed_from_the_log(centre, monkeypatch, can_erase):
     monkeypatch.setattr(MessageLog, "delete", lambda *_: None)
 
     async def story():
@@ -42,7 +49,7 @@ def test_posts_that_got_503_for_a_failed_sync_are_not_filed_from_the_log(centre,
     assert sum(len(log.read(file)[0]) for file in log.found) == 1 and not notices.current()
 
 
-def test_a_post_that_has_counted_gets_no_503_for_another_inputs_held_message(centre, monkeypatch):  # noqa: F811
+def test_a_post_that_has_counted_gets_no_503_for_another_inputs_held_message(centre, monkeypatch):
     async def unsaved(_):
         return False
 
