@@ -2,7 +2,6 @@ from random import Random
 
 import pytest
 
-from vicinal.core.sensors.groups import group_name
 from vicinal.core.timing import Timing
 from vicinal.replication.scheduling.watermark import GRACE_S_MIN, Arrivals, stands_out
 
@@ -45,15 +44,6 @@ def test_only_the_first_window_of_an_outage_waits():
     arrivals, live = settled(), dict.fromkeys(GATEWAYS[60:], 0.05)
     assert abs(play(arrivals, 10, live)[0] - GRACE_S_MIN) < 1e-6
     assert play(arrivals, 11, live) == (0.05, 0)
-
-
-def test_a_hub_that_has_waited_for_its_failed_twin_is_still_in_time():
-    arrivals, groups = Arrivals(TIMING), frozenset(map(group_name, range(20)))
-    for window in range(11):
-        arrivals.begin(window, groups)
-        arrivals.note(window, groups if window < 10 else [], TIMING.close_s(window) + 0.3)
-        arrivals.concluded.add(window)
-    assert 1.3 < arrivals.due_s(10, False) < 2
 
 
 def test_one_slow_window_does_not_stretch_the_grace():

@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from vicinal.core.timing import FOREVER
+
 GATHER_S = 1.0
 """A closed window's late readings are gathered for this long, or for longer if its reports take long."""
 GATHER_PER_WORK = 3
@@ -99,6 +101,13 @@ class Agenda:
         if self.closed is not None and window > self.closed:
             self._live = [*self._live[-1:], window]
         self.closed = window
+
+    def passed(self) -> int:
+        """See `Watermark.passed`. Only a window that closes after the first `close` is reported live."""
+        if self.closed is None:
+            return FOREVER
+        live = [*self._live, *(each.window for each in self._busy.values() if each.is_live)]
+        return min([self.closed + 1, *live]) - 1
 
     def backlog(self) -> int:
         """How many closed windows have readings that the nodes should have stored by now, and have not."""

@@ -27,6 +27,7 @@ from vicinal.core.sensors.hub_list import (
     HubIndex,
     HubLists,
     HubRequest,
+    Watermark,
 )
 from vicinal.gateway.uplink.trust import Trust
 from vicinal.site.auth.tls import peer_name, serial_of, trusting
@@ -60,6 +61,8 @@ class Nodes:
         self._reported_path = data_dir / "reported"
         self._has_reported = self._reported_path.exists()
         """Until it has, it names no schedule, or a new site's nodes would seem to have lost their disks."""
+        self.watermark = Watermark()
+        """It goes with every batch."""
         self._take_up()
 
     @property
@@ -106,7 +109,9 @@ class Nodes:
             proof=index.proof,
         )
         encoded, acknowledged = msgspec.Raw(msgspec.msgpack.encode(batch)), list(self._acknowledged.values())
-        delivery = Delivery(encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported)
+        delivery = Delivery(
+            encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported, self.watermark
+        )
         receipt = await self._ask(node, delivery, Receipt)
         if len(receipt.outcomes) != len(batch.reports):
             raise Unavailable(f"{node} gave a receipt for another batch")

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from vicinal.aio import Background, Signal
+from vicinal.core.timing import FOREVER
 from vicinal.gateway.inputs.receiver import elapsed_s
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings
 from vicinal.hub.broker import Session
@@ -70,6 +71,12 @@ class Running:
 
     async def run(self, host: str) -> None:
         """Returns once the core `is_stopping`, and has answered what it took."""
+        try:
+            await self._run(host)
+        finally:
+            self._uplink.pass_window(FOREVER)
+
+    async def _run(self, host: str) -> None:
         async with Background() as tasks:
             sessions = (each.run() for each in self.sessions)
             for work in (self.mirror.run(host), self.upkeep.run(), self._witnesses.run(), *sessions):
@@ -110,6 +117,7 @@ class Running:
         self._rounds.fire()
         if not core.is_stopping:
             self.upkeep.start_tasks(now)
+        self._uplink.pass_window(core.agenda.passed() if now.is_proved else FOREVER)
         is_busy = messages >= BUSY_MESSAGES and core.posting.is_idle
         await asyncio.sleep(max(began_s + (BUSY_ROUND_S if is_busy else ROUND_S) - time.monotonic(), 0))
         if not (core.posting.waiting or any(each.has_unread for each in self.sessions)):

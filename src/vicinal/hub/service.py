@@ -17,6 +17,7 @@ from vicinal.aio import Background, monotonic_s, together
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.core.reports.report import Batch
+from vicinal.core.sensors.hub_list import BEAT_S
 from vicinal.gateway.folder import locked
 from vicinal.gateway.inputs.settings import Inputs, read_inputs
 from vicinal.gateway.losses import Saved, sendable
@@ -32,7 +33,7 @@ from vicinal.hub.nodes import Nodes
 from vicinal.hub.posting import SHUT_OUT, Post
 from vicinal.hub.running import Running
 from vicinal.hub.server import serve
-from vicinal.hub.uplink import BEAT_S, Uplink
+from vicinal.hub.uplink import Uplink
 from vicinal.site import paths
 from vicinal.site.hub_file import HubFile
 from vicinal.site.input_secrets import make_secrets

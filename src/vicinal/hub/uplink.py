@@ -12,8 +12,15 @@ import msgspec
 
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.reports.report import HUB_BATCH_REPORTS_MAX, REPORT_BYTES_MAX, Batch, Outcome, Receipt
-from vicinal.core.sensors.hub_list import HubLists
+from vicinal.core.reports.report import (
+    HUB_BATCH_REPORTS_MAX,
+    LIVE_FIRST,
+    REPORT_BYTES_MAX,
+    Batch,
+    Outcome,
+    Receipt,
+)
+from vicinal.core.sensors.hub_list import BEAT_S, HubLists, Watermark
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.clock import HubClock
 from vicinal.hub.nodes import Nodes, ShutOut
@@ -24,9 +31,13 @@ HEDGE_S = 1.0
 PATIENCE_S = 5.0
 LIVE_S, RETRY_GAP_S = 5.0, 0.25
 """A live window's reports are sent again for this long. Then its readings wait in the log."""
+PUT_OFF_S = 20.0
+"""Reports that a node puts off wait for their turn for this long. Older ones must not overtake them."""
 SHUN_S = 10.0
 """A node that has failed or been slow is asked last for this long."""
-BEAT_S, EAGER_BEAT_S = 4.0, 0.25
+EAGER_BEAT_S = 0.25
+FINISHED_TOLD = 16
+"""How many windows a watermark names. So many of the shortest can be live at once."""
 NODES_REFUSED = "reports were refused by the nodes, and are kept"
 
 
@@ -69,6 +80,18 @@ class Uplink:
     def ask_all(self) -> None:
         for node in self._nodes.names:
             self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
+
+    def pass_window(self, window: int) -> None:
+        """Sets `Watermark.passed`, and tells the nodes unless they know that the window is finished."""
+        if window != (old := self._nodes.watermark).passed:
+            self._nodes.watermark = Watermark(window, old.finished)
+            if window not in old.finished:
+                self.ask_all()
+
+    def _finish_window(self, window: int) -> None:
+        old = self._nodes.watermark
+        self._nodes.watermark = Watermark(old.passed, (*old.finished, window)[-FINISHED_TOLD:])
+        self.ask_all()
 
     async def refresh(self) -> HubLists:
         """Waits for a node that is `ahead`, and takes up its lists. Raises `Unavailable`."""
@@ -137,6 +160,8 @@ class Uplink:
         batches = list(_batches(job)) or ([(tuple(self._nodes.names), [])] if len(job.unlisted) else [])
         until_s = monotonic_s() + (LIVE_S if is_live else 0.0)
         await asyncio.gather(*(self._deliver(job, *each, until_s, result) for each in batches))
+        if is_live and not result.failed:
+            self._finish_window(job.window)
         return result
 
     async def _deliver(
@@ -155,20 +180,25 @@ class Uplink:
         def is_final(receipt: Receipt) -> bool:
             return result.is_outdated or Outcome.RETRY not in receipt.outcomes
 
+        began_s = monotonic_s()
         while self._clock.now().is_proved:
-            now_s = monotonic_s()
+            now_s, gap_s = monotonic_s(), RETRY_GAP_S
             attempts = [
                 partial(ask, node)
                 for node in sorted(replicas, key=lambda n: self._shunned_s.get(n, 0) > now_s)
             ]
             try:
-                if is_final(await first_good(self._tasks, attempts, is_final, HEDGE_S, PATIENCE_S)):
+                if is_final(
+                    receipt := await first_good(self._tasks, attempts, is_final, HEDGE_S, PATIENCE_S)
+                ):
                     return
+                if receipt.detail == LIVE_FIRST:
+                    until_s, gap_s = began_s + PUT_OFF_S, receipt.retry_after_s
             except Unavailable:
                 pass
             if monotonic_s() >= until_s:
                 return
-            await asyncio.sleep(RETRY_GAP_S)
+            await asyncio.sleep(gap_s)
 
     def _shun(self, node: str) -> None:
         self._shunned_s[node] = monotonic_s() + SHUN_S

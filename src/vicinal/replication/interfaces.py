@@ -11,6 +11,7 @@ from vicinal.core import levels
 from vicinal.core.timing import Timing
 from vicinal.replication.messages import Reply, Request
 from vicinal.replication.pack import Pack
+from vicinal.replication.scheduling.hub_watermarks import HubWatermarks
 from vicinal.replication.store import FOREVER, Value
 from vicinal.replication.trust import Windows
 
@@ -28,6 +29,7 @@ class Intake:
 
     cells = 1
     """How many publish on this node. Each syncs and greets less often if there are many."""
+    hubs = HubWatermarks()
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         """The gateways that have sensors in the cell, and the same together with its halo."""

@@ -37,6 +37,8 @@ REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 """The room for reports in a batch, beside its notices and other fields, and one report's last two arrays."""
 TO_DECLARE = "To declare it: "
 """In each of `Batch.guesses`, it comes before the setting."""
+LIVE_FIRST = "live windows go first; send the backlog again later"
+"""`Receipt.detail` when a node puts off all late reports for `retry_after_s`."""
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 WITHHELD_PERIODS_MAX = 32

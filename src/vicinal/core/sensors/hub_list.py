@@ -8,8 +8,11 @@ from vicinal.core.quantities.kinds import Kinds
 from vicinal.core.reports.report import ChainProof
 from vicinal.core.sensors.delta import Delta
 from vicinal.core.sensors.roster import Roster
+from vicinal.core.timing import FOREVER
 
 CHUNK_BYTES = 1 << 20
+BEAT_S = 4.0
+"""A hub calls each node at least this often."""
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -86,6 +89,15 @@ class AskWitness(msgspec.Struct, frozen=True, array_like=True, tag="witness"):
     """The twins that it has never heard. One that runs may not know of it, and decide with no witness."""
 
 
+class Watermark(msgspec.Struct, frozen=True, array_like=True):
+    """How far a hub has got with its live windows. The default asks the nodes to wait for none."""
+
+    passed: int = FOREVER
+    """It is going to report each later window as it closes. Of this one and those before, it is not."""
+    finished: tuple[int, ...] = ()
+    """The last few windows whose live reports have all been stored."""
+
+
 class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
     """The answer is the batch's `Receipt`."""
 
@@ -97,6 +109,8 @@ class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
     """Those at which the hub's release can run."""
     is_new: bool = False
     """Whether it has never had a report stored."""
+    watermark: Watermark = Watermark()
+    """Nodes and hubs of 0.4.0.dev3 skip it."""
 
 
 HubRequest = AskIndex | AskChunk | AskWitness | Delivery

@@ -19,6 +19,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.reports.report import (
     BATCH_REPORTS_MAX,
     HUB_BATCH_REPORTS_MAX,
+    LIVE_FIRST,
     Batch,
     Outcome,
     Report,
@@ -281,7 +282,7 @@ class Ingest:
     ) -> bool:
         """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""
         if retry_s := max(pause_s(cell) or self._forwarder.book_backlog(cell, size) for cell in route.owners):
-            submission.detail = submission.detail or "live windows go first; send the backlog again later"
+            submission.detail = submission.detail or LIVE_FIRST
             submission.retry_s = retry_s
         return bool(retry_s)
 

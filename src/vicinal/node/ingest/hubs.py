@@ -16,6 +16,7 @@ from vicinal.core.sensors.hub_list import CHUNK_BYTES, AskChunk, AskIndex, AskWi
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Reply
 from vicinal.node.ingest.witnessed_keys import WitnessedKeys
+from vicinal.replication.scheduling.hub_watermarks import HubWatermarks
 from vicinal.schema.upstream import GatewayStatus, HubStatus
 from vicinal.site.hub_index import file_in, index_of
 
@@ -36,6 +37,10 @@ class HubIngest(Ingest):
     def _hubs(self) -> dict[str, tuple[float, str, tuple[int, ...]]]:
         """When each was last heard, by the monotonic clock, and its release and levels then."""
         return {}
+
+    @cached_property
+    def watermarks(self) -> HubWatermarks:
+        return HubWatermarks()
 
     @cached_property
     def _post_keys(self) -> WitnessedKeys:
@@ -82,6 +87,7 @@ class HubIngest(Ingest):
             self._vouched_s = at_s
             self._forwarder.note_heartbeats(dict.fromkeys(self._groups(), now_s))
         self._hubs[hub] = at_s, delivery.release[:40], delivery.levels[-8:]
+        self.watermarks.hear(hub, delivery.watermark)
         is_sure = self._member.is_current() or self._site.is_alone(self._forwarder.node)
         booted_s = (self._clock.vouched_s(at_s) or -math.inf) - (at_s - self._member.node.booted_s)
         for group, window, acknowledged_s in delivery.acknowledged if is_sure else ():

@@ -6,7 +6,7 @@ from sys import intern
 from vicinal.node.ingest.datagrams import DatagramServer
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.frontends import Frontends
-from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.hubs import HubIngest
 from vicinal.node.ingest.receipts import patience_s
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
@@ -24,13 +24,13 @@ class CellIntake(Intake):
         server: GatewayServer,
         frontends: Frontends,
         datagrams: DatagramServer,
-        ingest: Ingest,
+        ingest: HubIngest,
         forwarder: Forwarder,
         mesh: Mesh,
     ) -> None:
         self._site, self._config, self._frontends = site, config, frontends
         self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
-        self._datagrams = datagrams
+        self._datagrams, self.hubs = datagrams, ingest.watermarks
         self._cell: Cell | None = None
         self._patience: tuple[object, float] = None, 0.0
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()

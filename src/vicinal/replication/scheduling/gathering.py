@@ -3,6 +3,7 @@
 A report that has not been seen may be from a silent gateway, or may wait in this node's sockets or on a
 peer. So no first block goes without a gateway until a majority of the replicas have been found to lack its
 report. If the gateway is expected, they must lack it after the grace, having read all that has reached them.
+Groups need no grace, since a hub says when it has finished a window.
 """
 
 import asyncio
@@ -21,6 +22,13 @@ from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.pack import Pack, split_ids
 from vicinal.replication.peers import Peers
 from vicinal.replication.permissions import VOTE, ReplicaPermissions
+from vicinal.replication.scheduling.deadlines import (
+    ESTIMATES_BY_S,
+    GATHER_BY_S,
+    HUBS_BY_S,
+    PROPOSE_BY_S,
+    SEARCH_S,
+)
 from vicinal.replication.scheduling.gateway_sets import GatewaySet
 from vicinal.replication.scheduling.gathered import Gathered
 from vicinal.replication.scheduling.redelivery import REDELIVERY_S_MAX, Redelivery
@@ -28,19 +36,15 @@ from vicinal.replication.scheduling.watermark import FAILOVER_S, LIVE_S, Arrival
 
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
-CATCH_UP_S, CATCH_UP_AGAIN_S = 10.5, 8.5
-"""But it waits on for many that are missing, while they come at a pace that would bring them all by this.
+CATCH_UP_AGAIN_S = 8.5
+"""But it waits on for many that are missing, while their pace would bring them all by `GATHER_BY_S`.
 
-The second applies if an earlier window was late too, so that the overload may last.
+This applies instead if an earlier window was late too, so that the overload may last.
 """
-ESTIMATES_BY_S, CAUGHT_UP_ESTIMATES_BY_S = 9.0, 12.0
-"""After its close. A live window whose estimates would be later than this goes without."""
+WORK_S = 3.0
+"""A replica has this long after a slow hub before it counts as behind, and as long again for estimates."""
 RECONNECT_S = 3.5
 """A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
-RECONNECT_UNTIL_S = 12.0
-"""After a close. The rest of the time is for a build without estimates."""
-LAST_CALL_S = 14.0
-"""After a close. A break that ended before this delays the window no further, if nearly all are back."""
 MISSED_UNTIL_S, MISSED_S = 4.0, 1.0
 """After a break, a live window waits for missed windows' reports until the first after its close, or for the
 second if its own came later. Gateways before 0.4.0.dev3 keep their backlog for up to 2.5 s after a close."""
@@ -61,8 +65,6 @@ For a live window that was cut short, the second is enough.
 """
 PRESSED_S = BEHIND_S + LIVE_S
 """After the close of a window that was cut short. Until then, live windows are short of time."""
-SEARCH_S = 0.5
-"""For the last search for reports. A node that cannot finish it in this is behind."""
 POLL_S, RECHECK_S = 0.05, 0.2
 
 
@@ -96,6 +98,8 @@ class Gatherer:
         """The newest for which it waited out a burst of work, such as all gateways reconnecting."""
         self._late = -1
         """The newest that took as long, whoever published it, with no break to blame."""
+        self._hubs_s: dict[int, float] = {}
+        """By recent window: the age until which it has waited for hubs."""
         self._reports: dict[int, Gathered] = {}
         self._via: dict[int, dict[str, GatewaySet]] = {}
         """By window and replica: the gateways whose reports it took."""
@@ -152,6 +156,8 @@ class Gatherer:
         """
         window, state = asked.window, self._state
         if asked.drain:
+            while self.awaits_hubs(window):  # The asker may be out of the hubs' reach.
+                await asyncio.sleep(POLL_S)
             await self._drained()
         self._permissions.require(VOTE, window)
         gathered, waiting, stored = self._gathered(window), state.waiting.get(window), []
@@ -181,6 +187,7 @@ class Gatherer:
             del self._reports[old]
         for old in [each for each in self._via if each + 1 < window and each + 1 not in live]:
             del self._via[old]
+        self._hubs_s = {w: age_s for w, age_s in self._hubs_s.items() if 0 <= self.age_s(w) < 2 * LIVE_S}
         self.backlog_taken = 0
 
     def _returns_slowly(self, window: int) -> bool:
@@ -193,7 +200,7 @@ class Gatherer:
 
     def end(self, window: int) -> None:
         """Called when the window is no longer live."""
-        if BEHIND_S < self.age_s(window) < self.taking_s():
+        if self.behind_s(window) < self.age_s(window) < self.taking_s():
             self._late = window
 
     def reports(self, window: int) -> list[Pack]:
@@ -202,6 +209,17 @@ class Gatherer:
     def progress(self, window: int) -> tuple[int, int]:
         """A value that changes with each gateway that is heard, of the cell or of its halo."""
         return len(self._gathered(window)), len(self.arrivals.missing(window))
+
+    def awaits_hubs(self, window: int) -> bool:
+        """Whether a hub may yet bring reports of groups that have not been heard. It notes the wait."""
+        if not (self.arrivals.lacks_groups(window) and self._intake.hubs.is_pending(window)):
+            return False
+        self._hubs_s[window] = min(age_s := self.age_s(window), HUBS_BY_S)
+        return 0 <= age_s < HUBS_BY_S
+
+    def has_all(self, window: int) -> bool:
+        """Whether every report that is worth waiting for has come."""
+        return not (self.awaits_hubs(window) or self.arrivals.missing(window))
 
     async def gather(self, window: int, draft: bool) -> None:
         """Returns when a block is worth building. For a `draft`, that is as soon as reports stop coming."""
@@ -215,7 +233,7 @@ class Gatherer:
     async def _await_missed(self, window: int) -> None:
         """Waits briefly for the reports of missed windows, without which an alert's hold would begin anew."""
         age_s = self.age_s(window)
-        until_s = min(max(MISSED_UNTIL_S, age_s + MISSED_S), RECONNECT_UNTIL_S + MISSED_S)
+        until_s = min(max(MISSED_UNTIL_S, age_s + MISSED_S), ESTIMATES_BY_S + MISSED_S)
         if age_s < (estimates_by_s := self.estimates_by_s(window)):
             until_s = min(until_s, max(estimates_by_s - MISSED_S, age_s + MISSED_S / 2))
         while self.awaits_missed() and self.age_s(window) < until_s and await self._lacks_missed(window):
@@ -272,8 +290,20 @@ class Gatherer:
         """Whether live windows are short of time, so that late work should keep to its share."""
         return self._intake.crowded() or self._was_late()
 
+    def behind_s(self, window: int) -> float:
+        """The age from which this replica is behind with the window.
+
+        A wait for hubs does not count, even that of an earlier window which this one had to follow.
+        """
+        window_s, waits_s = self._config.timing.window_s, self._hubs_s.items()
+        held_s = (age_s - (window - each) * window_s for each, age_s in waits_s if each <= window)
+        return max(BEHIND_S, max(held_s, default=0.0) + WORK_S)
+
     def estimates_by_s(self, window: int) -> float:
-        return CAUGHT_UP_ESTIMATES_BY_S if window == self._caught_up else ESTIMATES_BY_S
+        """A live window whose estimates would be later than this age goes without."""
+        if window == self._caught_up:
+            return ESTIMATES_BY_S
+        return min(self.behind_s(window) + WORK_S, ESTIMATES_BY_S)
 
     def _was_late(self) -> bool:
         return 0 <= self.age_s(max(self._cut_short, self._late)) < PRESSED_S
@@ -296,13 +326,19 @@ class Gatherer:
     async def _gather(self, window: int, until_s: Callable[[int], float]) -> None:
         """Waits for the expected reports, until a search after that age finds none, or time runs out."""
         arrivals = self.arrivals
-        while (missing := len(arrivals.missing(window))) and not self.is_over(window):
+        while not (self.is_over(window) or self.has_all(window)):
+            missing = len(arrivals.missing(window))
             if await self._state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
+            if self.awaits_hubs(window):
+                await arrivals.changed.wait(POLL_S)
+                continue
             age_s, due_s = self.age_s(window), self._due_s(window)
             if self._awaits_backlog(window, due_s):
                 raise Missed("its time ran out in a break, so it waits for the gateways' backlog")
             limit_s = min(max(BEHIND_S, due_s + SEARCH_S), self._limit_s(window))
+            if window in self._hubs_s:
+                limit_s = max(limit_s, min(self.behind_s(window), GATHER_BY_S + SEARCH_S))
             if missing > LACKING_MIN or window == self._caught_up:
                 limit_s = self._with_catching_up_s(window, limit_s)
             if (left_s := limit_s - age_s) <= 0:
@@ -322,10 +358,10 @@ class Gatherer:
     def _awaits_backlog(self, window: int, due_s: float) -> bool:
         """Whether a break has made it a missed window.
 
-        A gateway that returns after `RECONNECT_UNTIL_S` sends newer reports first, and then older ones.
+        A gateway that returns after `ESTIMATES_BY_S` sends newer reports first, and then older ones.
         """
         age_s, taking_s = self.age_s(window), self.taking_s()
-        if self.pressed() or age_s - taking_s + RECONNECT_S <= RECONNECT_UNTIL_S:
+        if self.pressed() or age_s - taking_s + RECONNECT_S <= ESTIMATES_BY_S:
             return age_s - min(taking_s, RECONNECT_S + 1) > LIVE_S
         if age_s < min(due_s, LIVE_S):
             return False
@@ -334,16 +370,16 @@ class Gatherer:
     def _with_catching_up_s(self, window: int, limit_s: float) -> float:
         missing, again = len(self.arrivals.missing(window)), self._was_late()
         heard_share = 1 - missing / max(len(self.arrivals.expected), missing)
-        paced_s = heard_share * (CATCH_UP_AGAIN_S if again else CATCH_UP_S)
+        paced_s = heard_share * (CATCH_UP_AGAIN_S if again else GATHER_BY_S)
         if limit_s <= self.age_s(window) < paced_s and not again:
             self._caught_up = window
         return limit_s if self.age_s(window) < limit_s else max(limit_s, paced_s)
 
     def _limit_s(self, window: int) -> float:
         """The age at which time runs out. If a break took nearly all of it, gateways may still reconnect."""
-        if (reconnected_s := self.age_s(window) - self.taking_s() + RECONNECT_S) > RECONNECT_UNTIL_S:
+        if (reconnected_s := self.age_s(window) - self.taking_s() + RECONNECT_S) > ESTIMATES_BY_S:
             return min(reconnected_s + (0.0 if self.pressed() else SEARCH_S), LIVE_S + RECONNECT_S + SEARCH_S)
-        return PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
+        return PRESSED_UNTIL_S if self.pressed() else ESTIMATES_BY_S
 
     def _lull_s(self, window: int) -> float:
         """The age from which a draft is likely to stand. One that lacks a dead node's gateways is slow."""
@@ -354,6 +390,8 @@ class Gatherer:
     def _due_s(self, window: int) -> float:
         """The age from which the missing gateways may be called silent."""
         missing, heard = self.arrivals.missing(window), self._peers.heard().values()
+        if self._intake.hubs.is_finished(window) and missing <= self.arrivals.groups:
+            return 0.0
         stranded = self._stranded(window)
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
         failing_over = bool(stranded) or (len(self._healthy()) > 2 and self.arrivals.lacks_few(window))
@@ -402,8 +440,8 @@ class Gatherer:
         """
         resumed_s = self.age_s(window) - self.taking_s()
         until_s = resumed_s + RECONNECT_S
-        if resumed_s < LAST_CALL_S:
-            until_s = min(until_s, max(LAST_CALL_S, self.arrivals.all_back_s(window, resumed_s)))
+        if resumed_s < PROPOSE_BY_S:  # If nearly all are back, the break delays the window no further.
+            until_s = min(until_s, max(PROPOSE_BY_S, self.arrivals.all_back_s(window, resumed_s)))
         if until_s < RECONNECT_S and (self._peers.has_slow_link() or self._path_broke(window)):
             return RECONNECT_S
         return until_s
@@ -438,7 +476,7 @@ class Gatherer:
         asked = AskMissing(window, list(lacking), drain)
 
         async def ask(peer: str) -> None:
-            found = await self._peers.ask(peer, asked, Found, RECONNECT_UNTIL_S)
+            found = await self._peers.ask(peer, asked, Found, ESTIMATES_BY_S)
             self.hear(found.share.packs(), fetched=True)
             gathered.add_unnamed(found.stored)
 

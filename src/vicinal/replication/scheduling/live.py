@@ -8,32 +8,26 @@ from contextlib import suppress
 
 from vicinal.aio import Background, monotonic_s, surviving, until_tick_s
 from vicinal.core.errors import Unavailable
-from vicinal.core.reports.hedging import HEDGE_S_MAX
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import Builder, Intake, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.peers import BREAK_S, IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
+from vicinal.replication.scheduling.deadlines import ESTIMATES_BY_S, PROPOSE_BY_S, TURN_S_MIN, Turns
 from vicinal.replication.scheduling.gathering import BEHIND_S, Gatherer, Missed
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.replication.timeline import STEP_S
 
 log = logging.getLogger(__name__)
-FAILOVER_DELAY_S = 0.9
-"""How long each prompt peer ahead of us gets, from when this replica could have built the block."""
-FAILOVER_PATIENCES = 0.5
-"""A large site's peers get longer, since a build in an outage takes them up to 2 s."""
-TAKE_OVER_S = 12.0
-"""After a close. Past this, nobody waits for a peer's turn."""
 ARRIVING_S = 6.0
 """After a close. Until then it awaits a block that a narrow link holds up, as a rival would need the same."""
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
 TURN_S = 2.0
-"""It waits on while they are decided this close together, as after a stall, until `TAKE_OVER_S`."""
-HURRY_S = 7.0
-"""After a close. While a block is this late, the node takes no reports, which would starve its worker."""
+"""It waits on while they are decided this close together, as after a stall, until `ESTIMATES_BY_S`."""
+HURRY_S = 1.0
+"""While a block is this far behind, the node takes no reports, which would starve its worker."""
 READ_S = 2.0
 """Nor does it for this long afterwards, so that the block can be read."""
 POLL_S = 0.05
@@ -150,18 +144,22 @@ class LiveScheduler:
         self._state.requeue(window)
 
     async def _see_to(self, window: int) -> None:
-        awaited_s, in_order_s, draft, hedging = monotonic_s(), math.inf, True, False
+        begun_s, began_s = self._gatherer.age_s(window), monotonic_s()
+
+        def age_s() -> float:
+            """By the monotonic clock, so that no step of the agreed time shortens or stretches a turn."""
+            return begun_s + (monotonic_s() - began_s)
+
+        ready_s, in_order_s, draft, hedging = begun_s, math.inf, True, False
         poll_s = POLL_S * math.sqrt(self._intake.cells)
-        turn_s = max(FAILOVER_DELAY_S, min(FAILOVER_PATIENCES * self._intake.patience_s(), HEDGE_S_MAX))
-        deadline_s = awaited_s + max(LIVE_S - self._gatherer.age_s(window), FAILOVER_DELAY_S)
         while not await self._state.serial(window):
             # It may have been begun by a time that was then found wrong.
-            if monotonic_s() > deadline_s or self._gatherer.age_s(window) > LIVE_S + STEP_S:
+            if age_s() > max(LIVE_S, begun_s + TURN_S_MIN) or self._gatherer.age_s(window) > LIVE_S + STEP_S:
                 return
             ahead = self._ahead(window)
             if self._is_left_to(ahead, window, hedging):
-                awaited_s = monotonic_s()
-            left_s = awaited_s + turn_s * len(ahead) - monotonic_s()
+                ready_s = age_s()
+            left_s = self._turns().comes_s(len(ahead), begun_s, ready_s) - age_s()
             hedging = bool(ahead) and left_s <= poll_s  # Its other cells' hedges no longer put it off.
             if left_s > 0:
                 await self._state.changed.wait(poll_s)
@@ -169,7 +167,7 @@ class LiveScheduler:
             try:
                 self._peers.check_reachable()
                 self._proposer.check(window)
-                in_order_s = min(in_order_s, monotonic_s() + IN_ORDER_S)
+                in_order_s = min(in_order_s, monotonic_s() + min(IN_ORDER_S, PROPOSE_BY_S - age_s()))
                 await self._follow_earlier(window, in_order_s)
                 if not ahead:
                     self._proposer.prepare(window)
@@ -178,7 +176,7 @@ class LiveScheduler:
                 await self._follow_earlier(window, monotonic_s() + RETRY_S)  # They may have gathered as long.
                 rank, ahead = len(ahead), self._ahead(window)
                 if len(ahead) > rank or self._is_left_to(ahead, window, hedging=True):
-                    awaited_s = monotonic_s()
+                    ready_s = age_s()
                 elif not await self._state.serial(window):
                     self._peers.check_reachable()
                     draft = False
@@ -192,11 +190,14 @@ class LiveScheduler:
 
     async def _learn_before(self, window: int) -> None:
         """If that takes long, as after an absence, the peers are told not to wait for this replica."""
-        timer = asyncio.get_running_loop().call_later(FAILOVER_DELAY_S, self.live.update, {window: False})
+        timer = asyncio.get_running_loop().call_later(TURN_S_MIN, self.live.update, {window: False})
         try:
             await self._proposer.learn_before(window)
         finally:
             timer.cancel()
+
+    def _turns(self) -> Turns:
+        return Turns.of(self._intake.patience_s())
 
     def _ahead(self, window: int) -> dict[str, Heartbeat]:
         """Once a window is late, a slow heartbeat is more likely to be from overload than from a death.
@@ -210,7 +211,7 @@ class LiveScheduler:
         """Waits for the live windows before this one to be decided."""
         for earlier in sorted(each for each in self.live if each < window):
             turn_s = (
-                min(TURN_S, TAKE_OVER_S - self._gatherer.age_s(window))
+                min(TURN_S, ESTIMATES_BY_S - self._gatherer.age_s(window))
                 if self._is_decidable(earlier)
                 else 0.0
             )
@@ -233,13 +234,13 @@ class LiveScheduler:
         share, that is seldom so, and builds are not repeated.
         """
         gathered = [peer.attending[window] for peer in ahead.values() if window in peer.attending]
-        if not gathered or self._gatherer.age_s(window) >= TAKE_OVER_S:
+        if not gathered or self._gatherer.age_s(window) >= self._turns().last_from_s:
             return False
         traffic = self._peers.traffic
         is_slowed = any(traffic.is_arriving(peer) or traffic.is_slowed(peer) for peer in ahead)
         if is_slowed and self._gatherer.age_s(window) < ARRIVING_S:
             return True
-        ready = any(gathered) or not self._gatherer.arrivals.missing(window)
+        ready = any(gathered) or self._gatherer.has_all(window)
         idle = (hedging or not self._builder.busy) and not self._gatherer.pressed()
         return not (ready and idle and self._able())
 
@@ -272,7 +273,7 @@ class LiveScheduler:
     async def _hurry(self, window: int) -> None:
         """Runs beside a proposal."""
         gatherer = self._gatherer
-        await asyncio.sleep(HURRY_S - gatherer.age_s(window))
+        await asyncio.sleep(gatherer.behind_s(window) + HURRY_S - gatherer.age_s(window))
         while gatherer.age_s(window) < gatherer.estimates_by_s(window) + READ_S:
             if gatherer.is_over(window):
                 self._intake.pause(READ_S)

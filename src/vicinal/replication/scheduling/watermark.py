@@ -12,10 +12,10 @@ import numpy as np
 from vicinal.aio import Signal
 from vicinal.core.arrays import Floats
 from vicinal.core.sensors.groups import is_group
-from vicinal.core.timing import Timing
+from vicinal.core.timing import DEADLINE_S, Timing
 from vicinal.replication.scheduling.gateway_sets import GatewaySet, Numbering
 
-LIVE_S = 15.0
+LIVE_S = DEADLINE_S
 """From a window's close to its deadline."""
 GRACE_S_MIN = 0.45
 GRACE_S_FIRST = 2.0
@@ -23,8 +23,6 @@ GRACE_S_FIRST = 2.0
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
 """Added for a gateway whose replica has gone quiet, so that it can try another."""
-HUB_FAILOVER_S = 1.0
-"""Added where hubs report. One may wait for a twin that has just failed, and all its groups are then late."""
 FEW_SHARE, FEW_MIN = 0.03, 2
 RETURNING_SHARE = 0.02
 """After a silence of all, all are expected for as long as each window brings back more than this share."""
@@ -80,7 +78,9 @@ class Arrivals:
         """By peer: its boot, and how many of its `returns` it has told of. Each close begins a new one."""
         self._returning_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
-        self._has_groups = self._recovering = False
+        self.groups = nobody
+        """Those of the roster that hubs report for."""
+        self._recovering = False
         self._closed = -1
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
@@ -147,7 +147,7 @@ class Arrivals:
         if back := self.returning | self._returning_elsewhere:
             self.expected = self.expected | back
         if roster is not self._roster:
-            self._has_groups = any(map(is_group, roster))
+            self.groups = self.numbering.set_of(filter(is_group, roster))
         self._roster, self.returning, self._returning_elsewhere = roster, set(), set()
         self._closed, self._returned, self.returns_known = window, [], {}
         self._missing[window] = self.expected - self._heard.get(window, self._nobody)
@@ -159,6 +159,10 @@ class Arrivals:
 
     def missing(self, window: int) -> GatewaySet:
         return self._missing.get(window, self._nobody)
+
+    def lacks_groups(self, window: int) -> bool:
+        """Whether any group has not been heard, even one that is not expected."""
+        return not self.groups <= self._heard.get(window, self._nobody)
 
     def overtaken(self, window: int) -> GatewaySet:
         """The missing gateways that have reported a later window."""
@@ -194,7 +198,7 @@ class Arrivals:
             slow_s = float(links_s[missing.mask()[: len(links_s)]].max(initial=0.0))
             usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
-        grace_s += (FAILOVER_S if failing_over else 0.0) + (HUB_FAILOVER_S if self._has_groups else 0.0)
+        grace_s += FAILOVER_S if failing_over else 0.0
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
     def _slowest_links(self) -> Floats:

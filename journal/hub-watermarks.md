@@ -1,0 +1,1 @@
+# Hubs say when they have finished a window

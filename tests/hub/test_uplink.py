@@ -1,0 +1,87 @@
+"""What a hub's uplink sends, to stand-ins for the nodes, on a virtual clock."""
+
+import asyncio
+from types import SimpleNamespace
+
+from verification.simulation.loop import VirtualLoop
+from vicinal.aio import monotonic_s
+from vicinal.core.reports.report import LIVE_FIRST, Batch, Outcome, Receipt
+from vicinal.core.sensors.hub_list import Watermark
+from vicinal.core.timing import FOREVER
+from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.agenda import Agenda
+from vicinal.hub.filing import Now
+from vicinal.hub.uplink import Uplink
+
+
+class Nodes:
+    names, lists = ("n1", "n2", "n3"), SimpleNamespace(number=1)
+
+    def __init__(self):
+        self.watermark, self.told, self.tries = Watermark(), {}, 0
+        self.refusal, self.refuses_until_s = "", 0.0
+
+    def is_behind(self, _):
+        return False
+
+    async def post(self, node, batch):
+        self.told[node], self.tries = self.watermark, self.tries + len(batch.reports)
+        await asyncio.sleep(0.01)
+        if monotonic_s() < self.refuses_until_s:
+            return Receipt(1.0, [Outcome.RETRY] * len(batch.reports), self.refusal, 2.0, plan=1)
+        return Receipt(1.0, [Outcome.STORED] * len(batch.reports), plan=1)
+
+
+def job_of(window):
+    index = SimpleNamespace(groups=[SimpleNamespace(replicas=("n1",))])
+    return SimpleNamespace(window=window, index=index, reports={0: b"report"}, lists_number=1, unlisted=())
+
+
+def play(story):
+    async def main():
+        clock = SimpleNamespace(now=lambda: Now(1.0, True, 0.0), basis=None, hear_node=lambda *_: None)
+        await story(
+            nodes := Nodes(), Uplink(nodes, clock, Tally(), Notices("h1"), lambda: Batch("", 0.0, []))
+        )
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(main())
+
+
+def test_every_node_is_told_at_once_of_a_live_window_whose_reports_are_all_stored():
+    async def story(nodes, uplink):
+        await uplink.deliver(job_of(6), is_live=False)
+        await uplink.deliver(job_of(7), is_live=True)
+        nodes.refuses_until_s = monotonic_s() + 60
+        await asyncio.sleep(0.1)
+        assert [nodes.told[each].finished for each in nodes.names] == [(7,)] * 3
+        assert (await uplink.deliver(job_of(8), is_live=True)).failed
+        uplink.pass_window(8)
+        await asyncio.sleep(0.1)
+        assert list(nodes.told.values()) == [Watermark(8, (7,))] * 3
+
+    play(story)
+
+
+def test_a_hub_passes_a_window_only_once_it_will_not_report_it_live():
+    agenda = Agenda([])
+    assert agenda.passed() == FOREVER
+    agenda.close(6)
+    assert agenda.passed() == 6
+    agenda.close(7)
+    assert agenda.passed() == 6
+    agenda.done(agenda.next_task(0.0), False, True, 0.0, 0.0)
+    task = agenda.next_task(0.0)
+    assert agenda.passed() == 6
+    agenda.done(task, True, False, 0.0, 0.0)
+    assert agenda.passed() == 7
+
+
+def test_late_reports_that_are_put_off_keep_their_turn_and_others_that_fail_do_not():
+    async def story(nodes, uplink):
+        nodes.refusal, nodes.refuses_until_s = LIVE_FIRST, monotonic_s() + 9
+        assert not (await uplink.deliver(job_of(6), is_live=False)).failed and nodes.tries == 6
+        nodes.refusal, nodes.refuses_until_s = "no majority", monotonic_s() + 9
+        assert (await uplink.deliver(job_of(5), is_live=False)).failed and nodes.tries == 7
+
+    play(story)
