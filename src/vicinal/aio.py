@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, Generic, Self, TypeVar
@@ -145,6 +145,16 @@ class Signal:
 def _settle(waiter: asyncio.Future[None]) -> None:
     if not waiter.done():
         waiter.set_result(None)
+
+
+async def in_pieces(items: Iterable[T], size: int) -> list[T]:
+    """Lists items that are slow to make, and lets the event loop run after each `size` of them."""
+    made = []
+    for item in items:
+        made.append(item)
+        if len(made) % size == 0:
+            await asyncio.sleep(0)
+    return made
 
 
 async def first_good(

@@ -7,15 +7,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.alerts.asking import ask
 from tests.alerts.senders import Nodes, play
+from tests.alerts.site import make_site
 from tests.alerts.town import HEAT
 from vicinal.aio import monotonic_s
-from vicinal.alerts.notify import dispatcher, webhook
+from vicinal.alerts.notify import cap, dispatcher, webhook
 from vicinal.alerts.notify.alertmanager import post_of, post_to
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.notify.webhook import Message, post_message
 from vicinal.alerts.views import Views
+from vicinal.api.query.alerts import ALERTS_A_PIECE
 
 TOO_LARGE = "it answered 413"
 
@@ -124,6 +127,69 @@ def test_a_webhook_gets_3200_openings_within_15_s_and_each_once(tmp_path, proxy)
     began_s = hazard_everywhere(tmp_path, 32, 15, webhooks=("http://hook",))
     keys = [message.key for at_s, message in proxy.accepted if at_s > began_s]
     assert len(keys) == len(set(keys)) == 3200
+
+
+def test_ten_times_the_alerts_are_not_worked_out_more_often_for_a_webhook(tmp_path, proxy, monkeypatch):
+    rounds, items = [], webhook._items
+    monkeypatch.setattr(webhook, "_items", lambda *given: (rounds.append(rules), items(*given))[1])
+    for rules in 2, 20:
+        hazard_everywhere(tmp_path / str(rules), rules, 10, webhooks=("http://hook",))
+    assert len(proxy.accepted) == 2200 and rounds.count(20) == rounds.count(2)
+
+
+def test_a_webhook_that_limits_the_rate_is_not_offered_the_whole_crowd_each_time(tmp_path, proxy):
+    proxy.a_second = 100
+    hazard_everywhere(tmp_path, 20, 5, webhooks=("http://hook",))
+    assert proxy.accepted and proxy.requests < 2000
+
+
+@pytest.mark.parametrize(
+    ("path", "owner", "method"),
+    [
+        ("/v1/alerts/cap", cap.Writer, "entry"),
+        ("/v1/alerts", Views, "present"),
+        ("/v1/alerts/verdicts", Views, "verdict"),
+    ],
+)
+def test_other_reads_have_turns_while_an_answer_with_many_alerts_is_made(
+    tmp_path, monkeypatch, path, owner, method
+):
+    rules = [edit(HEAT, name=f"heat-{at}", duration_s=0) for at in range(3)]
+    site, cells = make_site(tmp_path, [f"d{at}" for at in range(100)], rules=rules, windows_ago=3)
+    next(iter(cells.values())).run(3, mean=40, only=None)
+    made_by_turn, make = [0], getattr(owner, method)
+
+    def counted(*given):
+        made_by_turn[-1] += 1
+        return make(*given)
+
+    async def count_turns():
+        while True:
+            made_by_turn.append(0)
+            await asyncio.sleep(0)
+
+    async def story(get):
+        counting = asyncio.create_task(count_turns())
+        await get(path)
+        counting.cancel()
+
+    monkeypatch.setattr(owner, method, counted)
+    ask((site, cells, None), story)
+    assert sum(made_by_turn) == 300 and max(made_by_turn) <= ALERTS_A_PIECE
+
+
+def test_the_next_blocks_feed_renders_only_its_new_messages(tmp_path, monkeypatch):
+    site, cells = make_site(tmp_path, windows_ago=8)
+    [cell], rendered, entry = cells.values(), [], cap.Writer.entry
+    monkeypatch.setattr(cap.Writer, "entry", lambda self, link: (rendered.append(link), entry(self, link))[1])
+    cell.run(4, mean=40)
+
+    async def story(get):
+        assert (await get("/v1/alerts/cap")).count(b"<entry>") == 1
+        cell.run(4, mean=40, only=None)
+        assert (await get("/v1/alerts/cap")).count(b"<entry>") == 2 == len(rendered)
+
+    ask((site, cells, None), story)
 
 
 def test_a_slow_webhooks_heartbeat_does_not_wait_behind_a_crowd_of_alerts(tmp_path, proxy, monkeypatch):

@@ -55,30 +55,40 @@ class Writer:
     def message(self, link: Link) -> bytes:
         return _document(self._message(link))
 
-    def feed(self, links: Sequence[Link], updated: datetime, unavailable: Sequence[str] = ()) -> bytes:
+    @property
+    def basis(self) -> object:
+        """All that a message depends on besides its record."""
+        return self._site.newest, self._sender, self._former, self._views.link()
+
+    def entry(self, link: Link) -> bytes:
+        """The record's part of the feed."""
+        entry = Element("entry")
+        _add(entry, id=f"urn:vicinal:{self._sender}:{identifier(link)}")
+        _add(entry, title=self._views.record(link).text)
+        _add(entry, updated=self._views.time(link.window).isoformat())
+        href = f"/v1/alerts/cap/{quote(identifier(link), '@:')}"
+        SubElement(entry, "link", href=href, type="application/cap+xml")
+        SubElement(entry, "content", type="application/cap+xml").append(self._message(link))
+        return bytes(tostring(entry, encoding="utf-8"))
+
+    def feed(self, entries: Sequence[bytes], updated: datetime, unavailable: Sequence[str] = ()) -> bytes:
         feed = Element("feed", xmlns=ATOM)
         _add(feed, id=f"urn:vicinal:{self._sender}", title=f"Alerts from {self._sender}")
         _add(feed, updated=updated.isoformat())
         _add(SubElement(feed, "author"), name=self._sender)
-        for link in links:
-            entry = SubElement(feed, "entry")
-            _add(entry, id=f"urn:vicinal:{self._sender}:{identifier(link)}")
-            _add(entry, title=self._views.record(link).text)
-            _add(entry, updated=self._views.time(link.window).isoformat())
-            href = f"/v1/alerts/cap/{quote(identifier(link), '@:')}"
-            SubElement(entry, "link", href=href, type="application/cap+xml")
-            SubElement(entry, "content", type="application/cap+xml").append(self._message(link))
-        if unavailable:
-            self._name_unavailable(SubElement(feed, "entry"), unavailable, updated)
-        return _document(feed)
+        head, end, _ = _document(feed).rpartition(b"</feed>")
+        last = self._unavailable_entry(unavailable, updated) if unavailable else b""
+        return b"".join([head, *entries, last, end])
 
-    def _name_unavailable(self, entry: Element, districts: Sequence[str], updated: datetime) -> None:
+    def _unavailable_entry(self, districts: Sequence[str], updated: datetime) -> bytes:
         """An entry that is no CAP message, since it tells of this node and another may know better."""
+        entry = Element("entry")
         _add(entry, id=f"urn:vicinal:{self._sender}:unavailable", updated=updated.isoformat())
         _add(entry, title="Some districts' alerts cannot be confirmed. This is not an all-clear.")
         _add(entry, content=f"Alerts may be missing or out of date for: {', '.join(districts)}.")
         for district in districts:
             SubElement(entry, "category", scheme=UNAVAILABLE, term=_NOT_XML.sub("\ufffd", district))
+        return bytes(tostring(entry, encoding="utf-8"))
 
     def _message(self, link: Link) -> Element:
         """A record as CAP. Later steps are Updates, even an all-clear, as Cancel means the alert was void."""

@@ -12,7 +12,7 @@ restored nodes have never heard of, so it is told which are open in each distric
 import asyncio
 import math
 import re
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import UTC, datetime
 from itertools import takewhile
@@ -23,7 +23,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from vicinal.aio import monotonic_s
+from vicinal.aio import in_pieces, monotonic_s
 from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver, is_too_large, recall, remember
@@ -39,8 +39,13 @@ CONNECTIONS_MAX = 256
 """Each track has one of its own, so a webhook that is slow to answer delays no other district's alert."""
 OLD_CONNECTIONS_MAX = 16
 """Likely repeats wait while so many are in use, so that they cannot crowd out the news."""
-ROUND_S = 1.0
-"""A round waits this long for answers. Slower ones come during later rounds."""
+ROUND_S, ROUND_S_A_MESSAGE = 1.0, 5e-4
+"""A round sends for this long, and slower answers come during later ones.
+
+Each round goes through all messages, so it lasts longer if there are many.
+"""
+ITEMS_A_PIECE = 500
+"""The node's other work runs after each so many."""
 FINISH_S = 3.0
 PROBES = 3
 """While a webhook refuses everything, a round tries only this many tracks again."""
@@ -242,7 +247,7 @@ class WebhookSender:
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
         snapshot, context = await self._context.snapshot(), self._context
-        owed, now_s = self._owed(snapshot), monotonic_s()
+        owed, now_s = await self._owed(snapshot), monotonic_s()
         if new := [item for item in owed if item.key not in self._ours_s]:
             self._silent = await self._silent_before_us(new)
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
@@ -250,9 +255,8 @@ class WebhookSender:
         self._keep_order(owed)
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
         due = [item for item in owed if self._ours_s[item.key] <= now_s and item.lane not in self._sending]
-        if due:
-            self._begin(self._without_early_lists(await self._left_to_us(due, snapshot), owed))
-        failed = await self._await_answers()
+        ours = self._without_early_lists(await self._left_to_us(due, snapshot), owed) if due else []
+        failed = await self._send_lanes(self._by_urgency(ours), max(ROUND_S, ROUND_S_A_MESSAGE * len(ours)))
         if progressed := (changes := self._changes) != self._saved_changes:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
             self._saved_changes = changes
@@ -266,11 +270,12 @@ class WebhookSender:
             waiting.append(now_s)
         return None if failed else min(waiting, default=now_s + context.intervals.resend_s) - monotonic_s()
 
-    def _owed(self, snapshot: Snapshot) -> list[_Item]:
+    async def _owed(self, snapshot: Snapshot) -> list[_Item]:
         """The messages that the receiver lacks, oldest first."""
         receipts, now_s = self._receipts, snapshot.now_s
         self._go_back_to(now_s - BACKLOG_S)
-        items = list(_items(snapshot, receipts, self._context.settings.webhook_watchdog_s))
+        watchdog_s = self._context.settings.webhook_watchdog_s
+        items = await in_pieces(_items(snapshot, receipts, watchdog_s), ITEMS_A_PIECE)
         items += _reopenings(snapshot, items, receipts.keys)
         items += _after_rebuilds(snapshot, items, receipts.keys)
         items += self._restorations(snapshot)
@@ -400,8 +405,8 @@ class WebhookSender:
             at_s = max(self._ours_s[item.key], latest_s.get(item.lane, -math.inf))
             self._ours_s[item.key] = latest_s[item.lane] = at_s
 
-    def _begin(self, items: list[_Item]) -> None:
-        """Sends each track's messages in order: the heartbeat, then hazards, and last what was refused."""
+    def _by_urgency(self, items: list[_Item]) -> deque[list[_Item]]:
+        """Each lane's messages: first the heartbeat, then hazards, and last what was refused."""
         tracks: dict[tuple[Key, bool], list[_Item]] = {}
         for item in items:
             tracks.setdefault(item.lane, []).append(item)
@@ -410,26 +415,34 @@ class WebhookSender:
             calm = all(item.event not in (Event.OPENED, Event.WARNED) for item in items)
             return items[0].is_old, self._failures[items[0].key], items[0].track != _HEARTBEAT, calm
 
-        async def in_order(items: list[_Item]) -> bool:
-            for item in items:
-                if not await self._send(item):
-                    return False
-            return True
-
         untried = sum(not self._failures[items[0].key] for items in tracks.values())
-        queue = sorted(tracks.values(), key=urgency)[: None if self._accepts else untried + PROBES]
-        for items in queue:
-            if len(self._sending) < (OLD_CONNECTIONS_MAX if items[0].is_old else CONNECTIONS_MAX):
-                self._sending[items[0].lane] = asyncio.create_task(in_order(items))
+        return deque(sorted(tracks.values(), key=urgency)[: None if self._accepts else untried + PROBES])
 
-    async def _await_answers(self) -> bool:
-        """Returns whether any was a refusal."""
-        if self._sending:
-            await asyncio.wait(self._sending.values(), timeout=ROUND_S)
-        done = [self._sending.pop(track) for track, task in list(self._sending.items()) if task.done()]
-        outcomes = await asyncio.gather(*done)
-        self._accepts = any(outcomes) if outcomes else self._accepts
-        return not all(outcomes)
+    async def _send_lanes(self, lanes: deque[list[_Item]], for_s: float) -> bool:
+        """A connection whose messages are accepted takes the next lane. Returns whether any was refused."""
+        until_s, sending, answers, refusals = monotonic_s() + for_s, self._sending, 0, 0
+        while True:
+            while lanes and len(sending) + refusals < (
+                OLD_CONNECTIONS_MAX if lanes[0][0].is_old else CONNECTIONS_MAX
+            ):
+                items = lanes.popleft()
+                sending[items[0].lane] = asyncio.create_task(self._send_in_order(items))
+            if sending:
+                when = asyncio.FIRST_COMPLETED if lanes else asyncio.ALL_COMPLETED
+                await asyncio.wait(sending.values(), timeout=ROUND_S, return_when=when)
+            done = [sending.pop(lane) for lane, task in list(sending.items()) if task.done()]
+            answers, refusals = answers + len(done), refusals + sum(not each.result() for each in done)
+            if not (lanes and done and monotonic_s() < until_s):
+                break
+        if answers:
+            self._accepts = answers > refusals
+        return refusals > 0
+
+    async def _send_in_order(self, items: list[_Item]) -> bool:
+        for item in items:
+            if not await self._send(item):
+                return False
+        return True
 
     def _awaiting_ends(self, district: str, snapshot: Snapshot) -> set[str]:
         """The ids that the webhook has been told of, and whose own endings are still to come."""

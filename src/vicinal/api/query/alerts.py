@@ -5,6 +5,7 @@ import dataclasses
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from datetime import datetime
 from enum import Enum, auto
 from weakref import WeakKeyDictionary
 
@@ -12,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from vicinal.aio import in_pieces
 from vicinal.alerts.judging.assessment import Assessment
 from vicinal.alerts.judging.corrections import corrected_verdicts
 from vicinal.alerts.judging.recent import Recent
@@ -21,7 +23,7 @@ from vicinal.alerts.judging.watches import Watch
 from vicinal.alerts.merge import GAP_SPANS_MAX, LOOK_BACK_WINDOWS, since_checkpoint
 from vicinal.alerts.notify import cap
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Alert, Key, Known, State, Terms, Track, Verdict, decode
+from vicinal.alerts.state import Alert, Key, Known, Link, State, Terms, Track, Verdict, decode
 from vicinal.alerts.status import AlertStatus, Head, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
@@ -44,6 +46,8 @@ SETTINGS_S = 2.0
 
 Corrected = dict[Key, tuple[Verdict, Known, bool]]
 """Each verdict, its numbers, and whether it is clear."""
+ALERTS_A_PIECE = 32
+"""Other reads are answered after each so many alerts of an answer. They take up to 30 ms."""
 
 
 class Hindsight(Enum):
@@ -75,6 +79,8 @@ class AlertReader:
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
         self.stoppages = StoppageReader(node)
+        self._cap_entries: tuple[object, dict[Link, bytes]] = None, {}
+        """Those of the last feed, with their `Writer.basis`."""
         self._background = node.background
         self._following: asyncio.Task[None] | None = None
 
@@ -215,6 +221,22 @@ class AlertReader:
         site = self._catalog.site
         now = site.timing.window_at(self._access.now_s())
         return Views(site.timing, map_url(site, self._current_settings()), site, now)
+
+    async def cap_feed(self, links: Sequence[Link], updated: datetime, unavailable: Sequence[str]) -> bytes:
+        """A message never changes, so only those that the last feed lacked are rendered."""
+        writer = self.cap_writer()
+        if self._cap_entries[0] != writer.basis:
+            self._cap_entries = writer.basis, {}
+        basis, known = self._cap_entries
+
+        def entry(link: Link) -> bytes:
+            if link not in known:
+                known[link] = writer.entry(link)
+            return known[link]
+
+        entries = await in_pieces(map(entry, links), ALERTS_A_PIECE)
+        self._cap_entries = basis, dict(zip(links, entries, strict=True))
+        return writer.feed(entries, updated, unavailable)
 
     def cap_writer(self) -> cap.Writer:
         sender, former = self._current_settings().sender, alerts_file.former_senders(self._data_dir)

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 
@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from msgspec.json import encode
 
+from vicinal.aio import in_pieces
 from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, as_withdrawn
@@ -29,7 +30,7 @@ from vicinal.alerts.views import (
 from vicinal.api.http.params import PARTIAL, confidence_of
 from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
-from vicinal.api.query.alerts import AlertReader, Corrected, Hindsight, reader_of
+from vicinal.api.query.alerts import ALERTS_A_PIECE, AlertReader, Corrected, Hindsight, reader_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.settings.rules import AT, DARK, SUSPECT
 from vicinal.core.timing import FOREVER
@@ -104,8 +105,8 @@ async def alerts(node: ReadNode, request: web.Request) -> web.Response:
         limit,
         frozenset(page.unread),
     )
-    return _shared(
-        node, key, JSON, lambda: encode(_alerts(reader, status, chosen, page, dark, state != "past"))
+    return await _shared(
+        node, key, JSON, lambda: _encoded(_alerts(reader, status, chosen, page, dark, state != "past"))
     )
 
 
@@ -120,7 +121,7 @@ def _add_ended(page: Page, alerts: Sequence[Alert], first: int, end: int | None,
         page.following = page.links[-1].window if len(page.links) < len(links) else page.following
 
 
-def _alerts(
+async def _alerts(
     reader: AlertReader,
     status: AlertStatus,
     chosen: "_Chosen",
@@ -130,7 +131,8 @@ def _alerts(
 ) -> Alerts:
     views, undecided = reader.views(), _undecided(reader, status, chosen)
     present = [(track, alert) for track, alert in status.listed if chosen.has(*track.key)]
-    listed = [reader.view(views, status, *each) for each in present] if with_open else []
+    shown = present if with_open else []
+    listed = await in_pieces((reader.view(views, status, *each) for each in shown), ALERTS_A_PIECE)
     listed += map(views.alert, dark if with_open else ())
     unsure = status.stale | status.unavailable | status.doubtful | status.retracted | page.unread
     doubts = (chosen.has(None, name) for name in unsure)
@@ -154,7 +156,7 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
     status = await reader.status()
     chosen = _Chosen.of(node, request, status)
     key = "verdicts", status.edition, chosen
-    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, status, chosen, Corrected())))
+    return await _shared(node, key, JSON, lambda: _encoded(_verdicts(reader, status, chosen, Corrected())))
 
 
 async def verdicts_at(node: ReadNode, request: web.Request, at: str, hindsight: Hindsight) -> web.Response:
@@ -164,29 +166,35 @@ async def verdicts_at(node: ReadNode, request: web.Request, at: str, hindsight: 
     chosen, corrected = _Chosen.of(node, request, status), Corrected()
     for head in _heads(status, chosen):
         corrected |= await reader.corrected(head, hindsight)
-    answer = _verdicts(reader, status, chosen, corrected)
-    answer.open = _open_at(reader, status, await reader.stoppages.open_at(status, window), chosen)
+    answer = await _verdicts(reader, status, chosen, corrected)
+    answer.open = await _open_at(reader, status, await reader.stoppages.open_at(status, window), chosen)
     return json_response(answer)
 
 
-def _open_at(
+async def _open_at(
     reader: AlertReader, status: AlertStatus, dark: Sequence[Alert], chosen: "_Chosen"
 ) -> list[AlertView]:
     views = reader.views()
-    found = [reader.view(views, status, *each) for each in status.open if chosen.has(*each[0].key)]
+    shown = [each for each in status.open if chosen.has(*each[0].key)]
+    found = await in_pieces((reader.view(views, status, *each) for each in shown), ALERTS_A_PIECE)
     return found + [views.alert(each) for each in dark if chosen.has(DARK, each.district)]
 
 
-def _verdicts(
+async def _verdicts(
     reader: AlertReader, status: AlertStatus, chosen: "_Chosen", corrected: Corrected
 ) -> VerdictList:
-    views, rules, found = reader.views(), dict[str, RuleView](), list[VerdictView]()
-    for judged, series, key in _series(reader, status, chosen):
-        if key[0] not in rules:
-            rules[key[0]] = rule_view(judged.keys[series][0])
-        if key[1] not in status.unavailable:
-            found.append(views.verdict(judged, series, status.tracks.get(key)))
-            found[-1].corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
+    views, rules = reader.views(), dict[str, RuleView]()
+
+    def each_verdict() -> Iterator[VerdictView]:
+        for judged, series, key in _series(reader, status, chosen):
+            if key[0] not in rules:
+                rules[key[0]] = rule_view(judged.keys[series][0])
+            if key[1] not in status.unavailable:
+                view = views.verdict(judged, series, status.tracks.get(key))
+                view.corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
+                yield view
+
+    found = await in_pieces(each_verdict(), ALERTS_A_PIECE)
     return VerdictList(*_freshness(reader, status, set()), rules, found)
 
 
@@ -215,8 +223,8 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     links = [*map(cap.link_of, present), *past.links[:LIMIT_DEFAULT]]
     public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(snapshot.now_s, UTC)
     key = ("cap", status.edition, reader.stoppages.edition, frozenset(page.unread))
-    return _shared(
-        node, key, ATOM, lambda: reader.cap_writer().feed(public, updated, sorted(status.unavailable))
+    return await _shared(
+        node, key, ATOM, lambda: reader.cap_feed(public, updated, sorted(status.unavailable))
     )
 
 
@@ -321,9 +329,15 @@ def _undecided(reader: AlertReader, status: AlertStatus, chosen: _Chosen) -> lis
     return sorted(found | unwatched)
 
 
-def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]) -> web.Response:
+async def _encoded(answer: Awaitable[Answer]) -> bytes:
+    return encode(await answer)
+
+
+async def _shared(
+    node: ReadNode, key: Hashable, media: str, make: Callable[[], Awaitable[bytes]]
+) -> web.Response:
     """An alert sends everyone to the same answer, so it is rendered once for each block."""
-    body = node.rendered.get(key) or node.remember(key, make())
+    body = await node.render(key, make)
     return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
