@@ -206,9 +206,9 @@ def test_a_former_queue_that_waits_for_want_of_a_proof_is_named(centre, tmp_path
         (True, 50, 45, None),
         (True, 50, 80, queues.OVERFLOWED),
         (True, 5000, 1200, None),
-        (False, 50, 80, None),
+        (False, 50, 80, queues.OVERFLOWED),
         (False, 1000, 900, None),
-        (False, 1000, 1200, queues.UNCHECKED),
+        (False, 1000, 1200, queues.OVERFLOWED),
     ],
     ids=["room", "full", "raised limit", "low limit and no marks", "room and no marks", "full and no marks"],
 )
@@ -222,21 +222,23 @@ def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
             await until(lambda: core.counters["readings"] >= min(sent, limit - 5))
             await subscribed(broker, core)
             if cause:
-                await until(core.dropped)
+                await until(lambda: cause in "".join(core.dropped()))
             else:
                 await asyncio.sleep(1.5)  # A further mark or probe is answered.
-            assert ("unchecked" in core.notices.current()) == (not marks)
+                assert ("unchecked" in core.notices.current()) == (not marks) and not core.dropped()
             return core.dropped()
 
     with mosquitto(tmp_path, marks, f"max_queued_messages {limit}") as broker:
         dropped = uvloop.run(story(broker))
-    assert [each.partition(", before ")[0] for each in dropped] == (
+    assert [each.partition(", before ")[0] for each in dropped if queues.UNCHECKED not in each] == (
         [f"1 {cause}: 127.0.0.1:{broker.port} 'city/g/#'"] if cause else []
     )
 
 
 @needs_mosquitto
-def test_a_queue_that_overflows_while_the_gateway_is_stalled_is_named(centre, tmp_path):
+def test_a_queue_that_overflows_while_the_gateway_is_stalled_is_named(centre, tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_link, "IN_FLIGHT_MAX", 20)
+
     async def story(broker):
         async with gateway_of(centre, url=url_of(broker)) as core:
             await subscribed(broker, core)
@@ -344,8 +346,7 @@ def test_a_queue_that_dropped_only_what_came_before_the_will_is_like_devices_tha
 
 
 @needs_mosquitto
-def test_without_marks_an_overflow_is_like_devices_that_sent_less(tmp_path, packets):
-    """A limit: both get the notice that asks for marks. This broker forbids `$SYS` too."""
+def test_without_marks_only_packet_ids_tell_an_overflow_from_devices_that_sent_less(tmp_path, packets):
     messages, seen = dated(150), []
 
     async def story(centre, broker, sent):
@@ -361,7 +362,7 @@ def test_without_marks_an_overflow_is_like_devices_that_sent_less(tmp_path, pack
         (folder := tmp_path / str(limit)).mkdir()
         with mosquitto(folder, False, f"max_queued_messages {limit}") as broker:
             seen.append(uvloop.run(story(Centre(folder, Timing(1, 1)), broker, sent)))
-    assert seen[0] == seen[1] and seen[1][1:] == (120, [])
+    assert seen[0][:2] == seen[1][:2] and seen[1][1:] == (120, []) and queues.OVERFLOWED in seen[0][2][0]
 
 
 @pytest.mark.parametrize(("place", "is_named"), [(900, False), (1000, True), (1001, False)])
@@ -369,6 +370,13 @@ def test_a_queue_of_just_the_usual_length_may_have_dropped_its_oldest(tmp_path, 
     core = Pole(tmp_path, monkeypatch, Timing()).core
     Queue(Queues(core), "host:1883", "vicinal0", "city/#").ended_at(place)
     assert bool(core.dropped()) == is_named
+
+
+@pytest.mark.parametrize(("length", "is_named"), [(900, False), (1000, True), (2500, False)])
+def test_without_marks_a_queue_of_about_the_usual_length_may_be_full(tmp_path, monkeypatch, length, is_named):
+    core = Pole(tmp_path, monkeypatch, Timing()).core
+    Queue(Queues(core), "host:1883", "vicinal0", "city/#").seemed_to_hold(length)
+    assert [queues.UNCHECKED in each for each in core.dropped()] == [True] * is_named
 
 
 @pytest.mark.parametrize("is_lost", [False, True])

@@ -192,7 +192,7 @@ def test_a_message_goes_by_the_settings_of_its_time_though_the_former_session_is
         broker.publish("city/a", {"id": "s000", "time": start_s + second, "x": value})
 
     def connecting(self):
-        if self._listener._former:
+        if self._listener._former and self.wide:  # A broker with no MQTT 5 is tried twice.
             send(2, 22)
         connect(self)
 
@@ -313,16 +313,14 @@ def test_each_message_is_read_one_way_however_sources_share_out_the_topics(
 def test_a_broker_that_is_down_is_not_taken_for_one_that_cannot_jam(tmp_path, monkeypatch):
     tries, connect = [], Link._connect
     monkeypatch.setattr(Link, "_connect", lambda self: tries.append(self) or connect(self))
-    monkeypatch.setattr("vicinal.gateway.inputs.mqtt_link.KEEP_ALIVE_S", 0)
+    monkeypatch.setattr("vicinal.gateway.inputs.mqtt_link.RETRY_S_MIN", 0.01)
     with Mosquitto(tmp_path) as broker:
         url = f"mqtt://127.0.0.1:{broker.port}/t"
 
     async def story():
         async with gateway_of(Centre(tmp_path, Timing(1, 1)), url=url):
-            await until(lambda: tries)
-            tries[0].fall_behind()
-            await until(lambda: len(tries) == 3)  # It has tried MQTT 5, and gone back.
-            assert tries[0].may_jam
+            await until(lambda: len(tries) > 4)
+            assert tries[0].may_jam and tries[0].wide
 
     uvloop.run(story())
 

@@ -293,7 +293,7 @@ class Session:
             return 0
         messages, follows_loss, is_astray = self._runs.popleft()
         if follows_loss:
-            self._stream.ticks.note_overflow()
+            self._core.streams.note_overflow(self.name, now)
         topics, payloads = [each.topic for each in messages], [each.payload for each in messages]
         retained = {at for at, each in enumerate(messages) if each.retain}
         taken = self._core.streams.take(self.name, Delivery(topics, payloads, retained, is_astray), now)

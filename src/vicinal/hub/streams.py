@@ -266,6 +266,14 @@ class Streams:
                 stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1]
         return outcome.count
 
+    def note_overflow(self, name: str, now: Now) -> None:
+        """The broker has dropped messages at this point of the stream."""
+        stream, now_tick = self.by_name[name], tick_at(now.wall_s)
+        if stream.is_ticking(now):
+            stream.ticks.note_overflow()
+        else:  # No tick may ever end the present stretch.
+            self._doubt(stream, Stretch(stream.ticks.latest, now_tick), [], OVERFLOW, now)
+
     def connected(self, name: str, has_session: bool, now: Now) -> None:
         """Call it when a connection ends too."""
         stream = self.by_name[name]

@@ -17,6 +17,7 @@ after a slow answer, every probe is taken to have been as slow.
 """
 
 import math
+from itertools import takewhile
 from typing import NamedTuple
 
 from vicinal.core.timing import Timing
@@ -99,6 +100,11 @@ class Freshness:
     def may_probe(self) -> bool:
         return len(self._probes) < PROBES_OPEN_MAX
 
+    @property
+    def oldest_probe(self) -> int | None:
+        """Of those that await their answers."""
+        return next(iter(self._probes), None)
+
     def probed(self, probe: int, now_s: float, mark: bytes | None = None) -> None:
         """Any `mark` is published just after the probe."""
         self._probes[probe] = _Probe(now_s, self._acknowledged, mark)
@@ -108,6 +114,8 @@ class Freshness:
     def answered(self, probe: int, now_s: float) -> None:
         if probe not in self._probes:
             return
+        for dropped in list(takewhile(lambda each: each != probe, self._probes)):  # Answers come in order.
+            del self._probes[dropped]
         sent_s, acknowledged, mark = self._probes.pop(probe)
         after_s, in_flight = self._bound_s(sent_s, now_s), self.received - acknowledged
         if mark in self._marks:

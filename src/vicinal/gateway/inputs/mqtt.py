@@ -14,6 +14,7 @@ from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.bridges import STATES
 from vicinal.gateway.inputs.interpreter import Interpreter
 from vicinal.gateway.inputs.mqtt_link import HANGUPS_MAX, IN_FLIGHT_MAX, WAITING_MAX, Connection, Link
+from vicinal.gateway.inputs.packet_ids import Verdict
 from vicinal.gateway.inputs.queue_watch import QueueWatch
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.saver import Saver
@@ -57,12 +58,12 @@ class Subscriber:
         self._subscriptions, self._own, self._later, self._former = subscriptions, session, later, bool(later)
         self.to_drain: list[Subscriber] = []
         self._receiver, self._notices, self._tasks = receiver, receiver.core.notices, tasks
-        may_lack_time = settings.format == "senml" or (settings.format == "json" and not settings.time)
+        may_lack_time = settings.format in ("senml", "json")  # Even a declared time can be "now".
         self._probes = may_lack_time or bool(settings.time_zone or subscriptions.beside[session])
         sessions = [each._own for each in later]
         readers = settings, *map(subscriptions.settings_of, (session, *sessions))
         checks = self._probes and any(each.undated == "check" for each in readers)
-        self._link = link = Link(settings, receiver, session, self._receive, checks)
+        self._link = link = Link(settings, receiver, session, self._receive, checks, self._settle)
         self._interpreter = interpreter = Interpreter(settings, receiver, subscriptions, session, sessions)
         self._watch = QueueWatch(link, interpreter, receiver, subscriptions, session, self._probes)
         if not self._former:
@@ -77,7 +78,7 @@ class Subscriber:
         self._receiver.intake.keep_spares()
         for memo in self._subscriptions.memo, self._subscriptions.past.memo, self._subscriptions.queues.memo:
             self._tasks.spawn(asyncio.to_thread(memo.sync))
-        loops = [self._link.stay_connected(self._watch, self._probes)]
+        loops = [self._link.stay_connected(self._watch), self._link.keep_deadlines()]
         loops += [self._handle_events(), self._acknowledge()]
         loops += [self._watch.keep_probing(), self._watch.keep_scouting()]
         loops += [self._keep_asking()] if self._probes else []
@@ -96,7 +97,7 @@ class Subscriber:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0 if failure else CLOSING_S):
                     await self._link.events.join()
-                    await self._owed.join()
+                    await self._settle()
                     self._note_stop()
         finally:
             for task in self._loops:
@@ -106,6 +107,9 @@ class Subscriber:
             await self._link.disconnect()
             if was_open and not failure:
                 await self._watch.part()
+
+    async def _settle(self) -> None:
+        await self._owed.join()
 
     async def _drain(self, former: "Subscriber") -> None:
         while not self._link.connection.subscribed:  # From then on, a message that both match has a twin.
@@ -121,7 +125,9 @@ class Subscriber:
         """Ends the subscription, and returns once its queue is empty."""
         while not (connection := self._link.connection).is_drained or self._unacknowledged:
             if connection.prober and not connection.leaving:
-                connection.leaving = self._link.client.unsubscribe([self._own.topic, STATES])[1]
+                connection.leaving = connection.expect_answer(
+                    self._link.client.unsubscribe([self._own.topic, STATES])
+                )
             elif connection.prober and connection.left_s < math.inf and not connection.is_drained:
                 connection.prober.hurry()
             await asyncio.sleep(PAUSE_S)
@@ -165,6 +171,9 @@ class Subscriber:
                 await asyncio.sleep(TWIN_GAP_S)
 
     async def _receive(self, connection: Connection, message: MQTTMessage, came_s: float) -> None:
+        if (verdict := self._watch.check_order(connection, message)) is Verdict.AFTER_GAP:
+            self._link.room.release()
+            return
         is_mark, taken = marks.is_mark(message.topic), None
         if self._later and not is_mark:
             await self._await_twin(connection, message, came_s)
@@ -175,7 +184,7 @@ class Subscriber:
             connection.repeats += message.dup
         if is_mark:
             self._watch.take_mark(connection, bytes(message.payload))
-        else:
+        elif verdict is not Verdict.REPEAT:
             connection.heard_s = came_s
             self._watch.watch_for_jam(connection, message)
             if not self._interpreter.bridges.take_state(

@@ -1,7 +1,6 @@
-"""One session's connections to an MQTT broker, by MQTT 3.1.1, which every broker speaks.
+"""One session's connections to an MQTT broker: by MQTT 5, which allows many messages in flight, or by 3.1.1.
 
-It changes to MQTT 5, by which it can ask for more messages in flight, behind a slow or failed disk, when
-queued QoS 0 messages may have jammed the broker's window, and where it needs marks and may send none.
+A broker may drop any packet, so every request has a deadline, and a gap in packet ids makes a new connection.
 """
 
 import asyncio
@@ -11,7 +10,7 @@ import socket
 import sys
 import threading
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol
 
@@ -21,11 +20,13 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
+from vicinal.core.errors import InputError
 from vicinal.core.process import boot_id
 from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.bridges import STATES
 from vicinal.gateway.inputs.certificates import RenewingContext, broker_context
 from vicinal.gateway.inputs.freshness import Freshness
+from vicinal.gateway.inputs.packet_ids import ACKNOWLEDGING_S, ANSWER_S, PacketIds
 from vicinal.gateway.inputs.prober import Prober
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
@@ -34,12 +35,14 @@ from vicinal.gateway.memo import Memo
 from vicinal.site.settings import authority
 
 KEEP_ALIVE_S = 10
-RETRY_S_MAX = 5
+RETRY_S_MIN, RETRY_S_MAX = 1, 5
+DEADLINE_STEP_S = 0.5
 WAITING_MAX = 64
 """Messages that wait to be parsed, and again those that wait to be acknowledged. Then the broker has to."""
 IN_FLIGHT_MAX = 16_384
 """Asked for by MQTT 5. It is two usual windows of the most sensors, at a message a second from each."""
-WIDEN_GAP_S = 120.0
+REFUSALS_MAX, WIDEN_GAP_S = 2, 120.0
+"""A broker that has so often taken MQTT 3.1.1 and not 5 is asked for 5 again only after this long."""
 FOR_EVER_S = 0xFFFF_FFFF
 DROPS_MAX = 3
 HANGUPS_MAX = 2
@@ -60,6 +63,17 @@ class Connection:
     """Once it has subscribed, and until it closes."""
     wide: bool = False
     resumed: bool = True
+    ids: PacketIds = field(default_factory=PacketIds)
+    has_gap: bool = False
+    """If so, what it brings at QoS 1 is left to the next connection, and its answers prove nothing."""
+    has_loss: bool = False
+    """Whether it has shown an overflow by its packet ids. A missing mark then says nothing new."""
+    mends_gap: bool = False
+    """Whether it has taken over from one that had a gap."""
+    requests: set[int] = field(default_factory=set)
+    """The packets that subscribe or leave, until they are answered."""
+    refused_s: float = math.inf
+    """When the broker refused its topic, until it is asked again."""
     granted: bool = False
     """Whether its first subscription has been answered. The client's thread sets it."""
     subscribed: bool = False
@@ -87,6 +101,17 @@ class Connection:
 
     def close(self) -> None:
         self.open, self.prober = False, None
+
+    def expect_answer(self, sent: tuple[object, int | None]) -> int | None:
+        """Takes what the client returns for a request, gives that a deadline, and returns its packet."""
+        if sent[1]:
+            self.requests.add(sent[1])
+        return sent[1]
+
+    @property
+    def awaited(self) -> int | None:
+        """The packet of a request that has had no answer."""
+        return min(self.requests.copy(), default=self.freshness.oldest_probe)
 
     def may_be_jammed_by(self, message: MQTTMessage) -> bool:
         """Call it with each. Only a queue's messages come before the subscription is answered."""
@@ -116,7 +141,7 @@ class Listener(Protocol):
 
 
 class Link:
-    """The client runs in a thread of its own, which calls the `_on` methods.
+    """Each connection has a client, which runs in a thread of its own and calls the `_on` methods.
 
     They put what they learn in `events`, in order, for the event loop.
     """
@@ -128,12 +153,14 @@ class Link:
         session: Session,
         receive: Callable[[Connection, MQTTMessage, float], Awaitable[None]],
         asks_of_bridges: bool,
+        settle: Callable[[], Awaitable[None]],
     ) -> None:
-        """`receive` must release `room` for each message."""
+        """`receive` must release `room` for each message. `settle` waits until all are acknowledged."""
         core = receiver.core
         self._broker = broker = broker_of(settings, core.gateway)._replace(topic=session.topic)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
-        self._receive, self._asks_of_bridges = receive, asks_of_bridges
+        self._receive, self._asks_of_bridges, self._settle = receive, asks_of_bridges, settle
+        self._read_broker = partial(broker_of, settings, core.gateway)
         self._name, self._tls = session.client_id, None
         self.address = authority(broker.host, broker.port)
         self.marks_topic = marks.topic_of(self._name, session.topic)
@@ -150,7 +177,13 @@ class Link:
         self._has_scouted = False
         """Whether the next connection already has its mark `_ahead`."""
         self._drops, self.closed, self._refused, self.wide = 0, False, False, False
-        self.narrow, self._attempted, self.may_jam = asyncio.Event(), asyncio.Event(), True
+        self._renewal, self._attempted = asyncio.Event(), asyncio.Event()
+        self._has_version_5, self._refusals, self._widen_s = False, 0, -math.inf
+        """The last is when it may next ask for that version."""
+        self._was_held_up = False
+        """Whether the client's thread has lately had to wait for `room`."""
+        self._gapped: Connection | None = None
+        """The one from which the next attempt takes over."""
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
         self._stop: Memo[dict[str, float]] = Memo(
             core.spool.data_dir / receiver.own("mqtt"), dict[str, float], core.notices
@@ -161,25 +194,127 @@ class Link:
             complain = partial(self._notify, "certificate")
             self._tls = RenewingContext(files, partial(broker_context, settings), complain)
         self.client = Client(CallbackAPIVersion.VERSION2)
-        """Each connection has a new one. This never connects."""
+        """This one never connects."""
 
     def note_stop(self, after_s: float) -> None:
         """The next process of this boot can then bound the age of what is queued meanwhile."""
         self._stop.write({self._session: after_s} if math.isfinite(after_s) else {})
 
-    async def stay_connected(self, listener: Listener, needs_marks: bool) -> None:
-        """Without marks a busy topic needs a wide window, and to widen later withholds what is in flight."""
-        self._listener = listener
+    async def stay_connected(self, listener: Listener) -> None:
+        """The session outlasts each connection, so the broker sends again what has not been acknowledged."""
+        self._listener, retry_s = listener, RETRY_S_MIN
         self._ahead, self._has_scouted = await asyncio.to_thread(self.scout), True
-        if needs_marks and not self.may_mark and math.isfinite(self._scouted_s):
-            self.narrow.set()
-        else:
+        while True:
+            if await self._open():
+                retry_s = RETRY_S_MIN
+                await self._renewal.wait()
+                if self.connection.open:
+                    await self._leave_connection()
+                    continue
+            await asyncio.sleep(retry_s)
+            retry_s = min(2 * retry_s, RETRY_S_MAX)
+
+    async def _open(self) -> bool:
+        """It never goes back from MQTT 5."""
+        may_widen = self._has_version_5 or elapsed_s() >= self._widen_s
+        if may_widen and await self._attempt(wide=True):
+            return True
+        if self._has_version_5 or (may_widen and not self._is_reached) or not await self._attempt(wide=False):
+            return False
+        self._refusals += may_widen
+        if may_widen and self._refusals >= REFUSALS_MAX:
+            self._widen_s = elapsed_s() + WIDEN_GAP_S
+        return True
+
+    async def _attempt(self, wide: bool) -> bool:
+        """Returns whether the broker has accepted the connection."""
+        former, before, self.wide, self._is_reached = self.client, self.connection, wide, True
+        self._attempted.clear()
+        self._renewal.clear()
+        _silence(former)
+        try:
             self._connect()
-        await self._widen()
+            await self._attempted.wait()
+        finally:
+            former.disconnect()
+        await _join(former)
+        self._gapped = None
+        return self.connection is not before
+
+    async def _leave_connection(self) -> None:
+        """After a gap the socket stays open, since a broker queues less for a client that is away."""
+        if (connection := self.connection).has_gap:
+            await self._settle()
+            await asyncio.sleep(ACKNOWLEDGING_S)
+        if connection.has_gap and connection.open:
+            self._listener.disconnecting(connection)
+            connection.close()
+            self._gapped, self._asking, self._ahead, self._has_scouted = connection, False, None, True
+        else:
+            self.wide = True  # It lets the client's thread past a full queue.
+            await self.disconnect()
+            await self.events.join()
+
+    async def disconnect(self) -> None:
+        if self.connection.open:
+            self._listener.disconnecting(self.connection)
+        self.client.on_disconnect = self.client.on_connect = None
+        self.client.disconnect()
+        await _join(self.client)
+        self.connection.close()
+
+    def renew(self) -> None:
+        self._renewal.set()
+
+    def widen(self) -> None:
+        """Makes a new connection, by MQTT 5, unless the broker has lately refused that."""
+        if elapsed_s() >= self._widen_s:
+            self.renew()
+
+    @property
+    def is_renewing(self) -> bool:
+        return self._renewal.is_set()
+
+    @property
+    def may_jam(self) -> bool:
+        """A broker that refuses MQTT 5 is no Mosquitto 2."""
+        return self._has_version_5 or self._refusals < REFUSALS_MAX
+
+    def fall_behind(self) -> None:
+        if not (self.wide or self.is_renewing):
+            text = "the disk is too slow for the broker's usual limit of messages in flight"
+            if self._receiver.core.spool.is_full:
+                text = "the broker must keep what the full spool cannot"
+            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
+            self.widen()
+
+    async def keep_deadlines(self) -> None:
+        """Time counts only while the gateway runs and keeps up, as an answer may be among what is unread."""
+        awaited, waited_s = None, 0.0
+        while True:
+            await asyncio.sleep(DEADLINE_STEP_S)
+            connection, last = self.connection, awaited
+            awaited = connection.opened_s, connection.awaited
+            is_behind = self._was_held_up or self.events.qsize() >= WAITING_MAX
+            self._was_held_up = False
+            waited_s = waited_s + DEADLINE_STEP_S if awaited == last and not is_behind else 0.0
+            if connection.open and connection.awaited is not None and waited_s >= ANSWER_S:
+                self.renew()
+            elif connection.open and not connection.leaving and elapsed_s() > connection.refused_s + ANSWER_S:
+                connection.refused_s, connection.granted = math.inf, False
+                connection.expect_answer(self.client.subscribe(self._broker.topic, qos=1))
+
+    def _log_in(self, client: Client) -> None:
+        """The password's file may have been renewed."""
+        try:
+            self._broker = self._broker._replace(password=self._read_broker().password)
+        except InputError as error:
+            self._notify("certificate", f"{error}; the old password stays in use")
+        client.username_pw_set(self._broker.username, self._broker.password)
 
     def _new_client(self, name: str, **options: Any) -> Client:
         client = Client(CallbackAPIVersion.VERSION2, name, **options)
-        client.username_pw_set(self._broker.username, self._broker.password)
+        self._log_in(client)
         if self._tls:
             client.tls_set_context(self._tls)
         client.on_socket_open = _send_at_once
@@ -209,7 +344,7 @@ class Link:
 
     def use_marks(self, connection: Connection) -> None:
         if self.may_mark:
-            connection.marks_packet = self.client.subscribe(self.marks_topic, qos=1)[1]
+            connection.marks_packet = connection.expect_answer(self.client.subscribe(self.marks_topic, qos=1))
         else:
             connection.freshness.forget_marks()
 
@@ -220,8 +355,8 @@ class Link:
             clean_session=None if wide else False,
             protocol=MQTTProtocolVersion.MQTTv5 if wide else MQTTProtocolVersion.MQTTv311,
             manual_ack=True,
+            reconnect_on_failure=False,
         )
-        client.reconnect_delay_set(1, RETRY_S_MAX)
         client.max_inflight_messages_set(0)  # Or marks could wait in the client, and be taken for lost.
         client.on_pre_connect = self._on_pre_connect
         client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
@@ -235,50 +370,10 @@ class Link:
             client.connect_async(broker.host, broker.port, KEEP_ALIVE_S)
         client.loop_start()
 
-    async def disconnect(self) -> None:
-        if self.connection.open:
-            self._listener.disconnecting(self.connection)
-        self.client.on_disconnect = self.client.on_connect = None
-        self.client.disconnect()
-        with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
-            await asyncio.to_thread(self.client.loop_stop)
-        self.connection.close()
-
-    async def _widen(self) -> None:
-        """The session goes on, so the broker sends again what has not been acknowledged."""
-        while True:
-            await self.narrow.wait()
-            await self._reconnect(wide=True)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(2 * KEEP_ALIVE_S):
-                    await self._attempted.wait()
-            if not self.connection.open:
-                self.may_jam &= not self._attempted.is_set()  # One that refuses is no Mosquitto 2.
-                await self._reconnect(wide=False)
-                await asyncio.sleep(WIDEN_GAP_S)
-                self.narrow.clear()
-
     @property
     def _is_trial(self) -> bool:
         """Whether a refusal may only mean that the broker has no MQTT 5."""
-        return self.wide and not (self.connection.open or self._attempted.is_set())
-
-    def fall_behind(self) -> None:
-        if not (self.wide or self.narrow.is_set()):
-            text = "the disk is too slow for the broker's usual limit of messages in flight"
-            if self._receiver.core.spool.is_full:
-                text = "the broker must keep what the full spool cannot"
-            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
-            self.narrow.set()
-
-    async def _reconnect(self, wide: bool) -> None:
-        self.wide = True  # It lets the client's thread past a full queue.
-        await self.disconnect()
-        await self.events.join()
-        self.wide = wide
-        self._attempted.clear()
-        self.narrow.clear()
-        self._connect()
+        return self.wide and not self._has_version_5
 
     def _pass(self, event: _Event) -> None:
         if not self.closed:
@@ -294,10 +389,10 @@ class Link:
         if not self._has_scouted:
             self._ahead = self.scout()
         self._has_scouted = False
+        self._log_in(client)
         client.will_clear()
-        self._will = (
-            marks.new_mark() if self._ahead and self._may_use_marks and not self._is_will_refused else None
-        )
+        wants_will = (self._ahead or self._gapped) and self._may_use_marks and not self._is_will_refused
+        self._will = marks.new_mark() if wants_will else None
         if self._will:
             client.will_set(self.marks_topic, self._will, qos=1)
 
@@ -306,10 +401,13 @@ class Link:
         """A broker may allow the scout more than the session."""
         return self.may_mark and self._drops < DROPS_MAX
 
-    def _on_connect_fail(self, *_: Any) -> None:
+    def _on_connect_fail(self, client: Client, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
-        self._stopped_s = -math.inf  # A broker that was down may come back with an older queue.
+        self._stopped_s, self._gapped = -math.inf, None  # A broker that was down may have an older queue.
         self._tell(f"cannot be reached ({sys.exception()}); trying again")
+        self._is_reached = False
+        client.disconnect()
+        self._loop.call_soon_threadsafe(self._attempted.set)
 
     def _on_connect(
         self, client: Client, _data: Any, flags: ConnectFlags, reason: ReasonCode, _more: Any
@@ -328,16 +426,20 @@ class Link:
             stopped_s=self._stopped_s,
             will=self._will,
         )
+        if self._gapped and resumed:
+            connection.ids, connection.mends_gap = self._gapped.ids, True
+        self._has_version_5 |= self.wide
         self._asking, self.hangups = False, self.hangups + self._asking
-        client.subscribe(self._broker.topic, qos=1)
+        connection.expect_answer(client.subscribe(self._broker.topic, qos=1))
         if self._may_use_marks:
             self.use_marks(connection)
         self._pass(partial(self._listener.opened, connection, self._ahead))
-        self._pass(self._attempted.set)
+        self._loop.call_soon_threadsafe(self._attempted.set)
 
     def _on_subscribe(
         self, client: Client, _data: Any, packet: int, reasons: list[ReasonCode], _more: Any
     ) -> None:
+        self._pass(partial(self.connection.requests.discard, packet))
         if packet == self.connection.marks_packet:
             self.connection.marks_packet = 0  # The number will be used again.
             self._pass(partial(self._listener.marks_subscribed, self.connection, reasons[0].value == 1))
@@ -349,8 +451,9 @@ class Link:
         self.connection.granted = True
         if self._asks_of_bridges and self.hangups < HANGUPS_MAX:
             self._asking = True
-            client.subscribe(STATES, qos=1)
+            self.connection.expect_answer(client.subscribe(STATES, qos=1))
         if reasons[0].is_failure:
+            self.connection.refused_s = elapsed_s()
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
             self._pass(partial(self._notices.withdraw, self._receiver.own("broker")))
@@ -360,13 +463,15 @@ class Link:
         self._pass(partial(self._listener.subscribed, self.connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
+        self._pass(partial(self.connection.requests.discard, packet))
         self._pass(partial(self._listener.answered, self.connection, packet, elapsed_s()))
 
     def _on_disconnect(self, *_: Any) -> None:
         connection, refused, self._refused = self.connection, self._refused, False
-        self._is_will_refused = bool(self._will) and not (connection.open or self._is_trial)
-        if not self._is_trial:
-            self._stopped_s = -math.inf
+        if self._is_trial:
+            self._has_scouted = True  # The same mark serves the attempt by MQTT 3.1.1.
+        else:
+            self._is_will_refused, self._stopped_s = bool(self._will) and not connection.open, -math.inf
         if connection.open:
             connection.close()
             self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0
@@ -376,13 +481,26 @@ class Link:
             self._tell(
                 "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
             )
-        self._pass(self._attempted.set)
+        for event in self._attempted, self._renewal:
+            self._loop.call_soon_threadsafe(event.set)
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
-        came_s = elapsed_s()
+        connection, came_s = self.connection, elapsed_s()
         if not self.closed:
-            self.room.acquire()
-            self._pass(partial(self._receive, self.connection, message, came_s))
+            if not self.room.acquire(blocking=False):
+                self._was_held_up = True
+                self.room.acquire()
+            self._pass(partial(self._receive, connection, message, came_s))
+
+
+def _silence(client: Client) -> None:
+    client.on_connect = client.on_disconnect = client.on_message = None
+    client.on_subscribe = client.on_unsubscribe = None
+
+
+async def _join(client: Client) -> None:
+    with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
+        await asyncio.to_thread(client.loop_stop)
 
 
 def _send_at_once(_client: Client, _data: Any, connection: Any) -> None:

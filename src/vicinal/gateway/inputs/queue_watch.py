@@ -9,6 +9,7 @@ from paho.mqtt.client import MQTTMessage
 from vicinal.gateway.inputs import marks
 from vicinal.gateway.inputs.interpreter import Interpreter
 from vicinal.gateway.inputs.mqtt_link import IN_FLIGHT_MAX, Connection, Link
+from vicinal.gateway.inputs.packet_ids import Verdict
 from vicinal.gateway.inputs.prober import LOOK_S, STEP_S, Prober
 from vicinal.gateway.inputs.queues import SHORTEST, Queue
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
@@ -38,7 +39,12 @@ class QueueWatch:
 
     def opened(self, connection: Connection, ahead: bytes | None) -> None:
         self.queue.opened(connection.resumed)
-        if ahead and self.queue.known.has_marks:
+        if connection.mends_gap:
+            connection.ids.resume()
+            connection.is_judged = True
+            for mark in self.queue.known.ahead:
+                connection.freshness.expect(mark)
+        elif ahead and self.queue.known.has_marks:
             connection.ahead, connection.is_judged = ahead, True
             for mark in self.queue.sent_ahead(ahead):
                 connection.freshness.expect(mark)
@@ -61,10 +67,27 @@ class QueueWatch:
             connection.freshness.forget_marks()
 
     def answered(self, connection: Connection, packet: int, came_s: float) -> None:
+        if connection.has_gap:
+            return
         if packet == connection.leaving and connection.left_s == math.inf:
             connection.left_s = came_s
         connection.freshness.answered(packet, came_s)
         self._judge_queue(connection)
+
+    def check_order(self, connection: Connection, message: MQTTMessage) -> Verdict:
+        """Call it for each message."""
+        if connection.has_gap:
+            return Verdict.AFTER_GAP if message.qos else Verdict.NEXT
+        packet_id = message.mid if message.qos else None
+        verdict = connection.ids.take(packet_id, bool(message.dup), bytes(message.payload))
+        if verdict is Verdict.AFTER_GAP:
+            connection.has_gap = True
+            if connection.open:
+                self._link.renew()
+        elif verdict is Verdict.AFTER_LOSS:
+            connection.has_loss = True
+            self.queue.overflowed()
+        return verdict
 
     def take_mark(self, connection: Connection, mark: bytes) -> None:
         freshness = connection.freshness
@@ -73,8 +96,10 @@ class QueueWatch:
             if not self.queue.ended_at(freshness.received - connection.repeats):
                 connection.length = freshness.received
         self.queue.passed(mark)
-        if freshness.came_back(mark) and connection.open and not self._link.narrow.is_set():
-            self.queue.dropped_a_mark()
+        if freshness.came_back(mark) and connection.open and not self._link.is_renewing:
+            if not connection.has_loss:
+                self.queue.overflowed()
+            self.queue.note(ahead=())
             connection.length = 0
         self._judge_queue(connection)
 
@@ -107,9 +132,9 @@ class QueueWatch:
         if self._link.may_jam and self._probes and not (message.qos or message.retain):
             jammed = connection.freshness.receive_unconfirmed(IN_FLIGHT_MAX if connection.wide else 1)
             if jammed and connection.open:
-                self._link.narrow.set()
+                self._link.widen()
         if not self._probes and self._link.may_jam and connection.may_be_jammed_by(message):
-            self._link.narrow.set()  # With no probes, nothing would show that the queue stands still.
+            self._link.widen()  # With no probes, nothing would show that the queue stands still.
 
     @property
     def _needs_proofs(self) -> bool:
@@ -127,7 +152,7 @@ class QueueWatch:
         if (
             is_in_vain or not await prober.hold(lambda: connection.open and not self._link.closed)
         ) and may_widen:
-            self._link.narrow.set()
+            self._link.widen()
 
     async def prove_window(self) -> None:
         """For a stop. What is then queued can be dated only if the last proof is from the present window."""

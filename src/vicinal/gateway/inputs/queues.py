@@ -105,10 +105,9 @@ class Queue:
             self._tell(OVERFLOWED)
         self.note(wills=tuple(each for each in self.known.wills if each == but))
 
-    def dropped_a_mark(self) -> None:
+    def overflowed(self) -> None:
         if self.known.is_used:
             self._tell(OVERFLOWED)
-        self.note(ahead=())
 
     def ended_at(self, length: int) -> bool:
         """The scout's mark had this place. Returns whether the queue seems to have dropped its oldest.
