@@ -20,6 +20,7 @@ from vicinal.hub import log
 from vicinal.hub.packets import Version3
 from vicinal.schema.errors import NotPublished
 from vicinal.site import paths
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
 TIMING = Timing(2, 2)
@@ -175,3 +176,33 @@ def test_a_hub_answers_any_request_and_outlasts_a_full_disk_and_a_damaged_log(tm
         until(lambda: net.ask("h1", "/readyz")[0] == 503)
         status, text = post(body)
         assert status == 503 and "the nodes refuse this hub" in text
+
+
+@needs_mosquitto
+def test_running_hubs_take_up_new_credentials_and_twins_and_stop_confirming_once_all_are_revoked(tmp_path):
+    with Mosquitto(tmp_path) as broker, Network(tmp_path / "site", country(8), broker.port, TIMING) as net:
+        net.tier.start()
+        net.start()
+        net.await_twins()
+        net.wipe("h2")
+        (address,) = loopback_addresses(1)
+        vicinal("apply", net.site.path, "--retire-hub", "h2", "--add-hub", address)
+        vicinal("credentials", "rotate", net.site.path, "--hub", "h1", "--overlap-hours", "0")
+        net.urls = {"h1": net.urls["h1"], "h3": f"http://{address}"}
+        net.start("h3")
+        net.await_twins()
+        body = json.dumps({"id": "dev1", "pm25": 5, "time": (time_s := time.time())}).encode()
+        until(lambda: net.ask("h1", "/v1/readings", body)[0] == 202)
+        until(lambda: net.ask("h1", "/readyz")[0] == 200)
+        window = TIMING.window_at(time_s)
+        time.sleep(2 * TIMING.window_s)
+        until(lambda: net.exact([window])["dev1"] == {window: 5})
+        for hub in net.hubs.values():  # Neither may learn of the other's revocation.
+            hub.send_signal(signal.SIGSTOP)
+        for name in net.urls:
+            vicinal("credentials", "revoke", net.site.path, "--hub", name)
+        for hub in net.hubs.values():
+            hub.send_signal(signal.SIGCONT)
+        until(lambda: all(net.ask(name, "/readyz")[0] == 503 for name in net.urls))
+        time.sleep(3)  # They are in touch again by then.
+        until(lambda: all("nodes refuse" in net.ask(name, "/v1/readings", body)[1] for name in net.urls))

@@ -3,7 +3,9 @@
 import json
 import random
 import re
+from concurrent.futures import Future
 from datetime import UTC, datetime, timedelta, timezone
+from types import SimpleNamespace
 
 import pytest
 
@@ -126,3 +128,45 @@ def test_a_message_that_breaks_the_parser_is_named_and_spoils_no_other():
     own._parser = lambda message, sensors: parser(message, sensors) if message.payload != b"1" else 1 / 0
     outcome = own.read(["", ""], [b"1", b'{"id":"dust","pm25":3}'], START_S)
     assert outcome.heard.value.tolist() == [3] and "broke the parser" in outcome.problems[0][0]
+
+
+def problems_of(own, *documents):
+    return [bool(own.read([""], [json.dumps(each).encode()], START_S).problems) for each in documents]
+
+
+@pytest.mark.parametrize("name", ["pm25_co2", "channel3"])
+def test_a_kind_under_an_unread_name_is_named_each_time_though_other_devices_send_that_kind(name):
+    own = input_of({})
+    faulty, sound = ({"id": each, "temperature": 5, "humidity": 40} for each in ("a-1", "a-2"))
+    documents = [faulty | {name: 180}, sound | {"pm25": 8}, sound | {"pm25": 8, "pm25_co2": 9}]
+    assert problems_of(own, *3 * documents) == 3 * [True, False, False]
+    assert "'a-1' sent no pm25" in own._tally.losses.current()[0]
+
+
+def test_devices_that_send_their_kinds_in_turns_are_in_doubt_only_until_one_has_sent_both():
+    own = input_of({})
+    dust, climate = {"pm25": 8}, {"temperature": 5, "humidity": 40, "channel3": 1}
+    documents = [{"id": name} | each for name in DEVICES for each in (dust, climate, dust, climate)]
+    assert problems_of(own, *documents) == [False, True] + 18 * [False] and not own._tally.losses.current()
+
+
+def test_a_large_message_is_parsed_by_the_worker_and_the_later_ones_wait_for_it():
+    jobs = []
+
+    def submit(*job):
+        jobs.append((future := Future(), job))
+        return future
+
+    worker = SimpleNamespace(submit=submit)
+    own = Input("[mqtt]", inputs_of().mqtt, FrameMemory(), Tally(), Notices("h1"), worker)
+    own.follow(LISTS)
+    notes = "", "x" * 20_000, ""
+    payloads = [
+        json.dumps({"id": "dust", "pm25": at, "note": each}).encode() for at, each in enumerate(notes)
+    ]
+    assert own.read([""] * 3, payloads, START_S).heard.value.tolist() == [0]
+    assert own.read([""] * 2, payloads[1:], START_S + 1).count == 0
+    ((future, (parse, message)),) = jobs
+    future.set_result(parse(message))
+    heard = own.read([""] * 2, payloads[1:], START_S + 2).heard
+    assert sorted(heard.value.tolist()) == [1, 2] and not heard.ms.any()

@@ -7,6 +7,7 @@ A hub works in rounds. It takes messages and twins' frames, `seal` gives what mu
 import hashlib
 import math
 from collections import deque
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import msgspec
@@ -72,7 +73,15 @@ def heading(protocol: str, source: str) -> str:
 
 class HubCore:
     def __init__(
-        self, own: Identity, inputs: Inputs, lists: Lists, log: Log, tally: Tally, notices: Notices, now: Now
+        self,
+        own: Identity,
+        inputs: Inputs,
+        lists: Lists,
+        log: Log,
+        tally: Tally,
+        notices: Notices,
+        now: Now,
+        worker: Executor | None = None,
     ) -> None:
         """Blocks while it reads the log. Raises `InputError` for settings that do not suit the lists."""
         self.own, self.timing, self.tally, self.notices = own, lists.timing, tally, notices
@@ -82,11 +91,11 @@ class HubCore:
         reached, streams = log.note("reached", dict[str, int], {}), {}
         for source, settings in inputs.all_of(MqttSettings).items():
             name = heading("mqtt", source)
-            self._inputs[name] = Input(name, settings, self.claims.frames, tally, notices)
+            self._inputs[name] = Input(name, settings, self.claims.frames, tally, notices, worker)
             streams[name] = _stream_of(own, self._inputs[name], settings, self.timing, reached.get(name, 0))
         for source, post_settings in inputs.all_of(PostSettings).items():
             name = heading("http", source)
-            self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices)
+            self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices, worker)
         self.deadline = Deadline()
         for each in self._inputs.values():
             each.deadline = self.deadline
@@ -129,6 +138,27 @@ class HubCore:
         for each in self._inputs.values():
             each.follow(lists)
         self.filing.lists = lists
+
+    def change_twins(self, names: tuple[str, ...], now: Now) -> None:
+        """It goes on meanwhile, as it does when a twin returns."""
+        self.own = self.own._replace(twins=names)
+        self.twins = {
+            name: self.twins.get(name) or Twin(name, Cursor(), now.awake_s, is_owed=False) for name in names
+        }
+        for stream in self.streams.by_name.values():
+            stream.ticks.hubs = 1 + len(names)
+
+    def input_troubles(self) -> list[str]:
+        return [each.trouble for each in self._inputs.values() if each.trouble]
+
+    def twin_with_a_move(self, now: Now) -> str:
+        """A twin whose newer list has moved a device to a gateway. This hub cannot tell which device."""
+        lists = self.filing.lists
+        for name, twin in self.twins.items():
+            state = twin.current(now.awake_s)
+            if state and state.lists_number > lists.given.number and state.moved != lists.moved:
+                return name
+        return ""
 
     def hear_twin(self, name: str, frame: Frame, now: Now) -> None:
         for block in self._copy(name, frame, now):
@@ -197,6 +227,9 @@ class HubCore:
             spans={name: each.dated_spans() for name, each in streams.items()},
             unfit=self._unfit(reached_s, now),
             format=FORMAT,
+            is_shut_out=self.posting.is_shut_out,
+            lists_number=self.filing.lists.given.number,
+            moved=self.filing.lists.moved,
             clock_since=self.retractions.clock_since,
             retracted=self.retractions.newest,
             inputs={name: each.digest for name, each in self._inputs.items()},
@@ -218,7 +251,8 @@ class HubCore:
         """Returns what to tell the twins, with the entry's own blocks."""
         (frames, state), self.unsynced = self._sealed, None
         for name, frame in frames:
-            self.twins[name].synced(frame, self.own.name, self._woke)
+            if twin := self.twins.get(name):
+                twin.synced(frame, self.own.name, self._woke)
         copied = {name: twin.on_this_disk() for name, twin in self.twins.items()}
         self.state = msgspec.structs.replace(state, head=head, copied=copied, proved_s=proved_s)
         self._marks.append(_Mark(now.awake_s, head, self._judged))

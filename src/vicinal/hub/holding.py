@@ -265,7 +265,7 @@ class Holding:
         if item.need and not item.origin and (item.source, item.digest) == (source.name, source.digest):
             self._share(NEEDS, replace(item, origin=self._own_name))
             return
-        outcome = source.read(item.topics, item.payloads, item.received_s, item.retained)
+        outcome = source.read(item.topics, item.payloads, item.received_s, item.retained, may_wait=False)
         if outcome.count < len(item.topics):
             rest = item.at(list(range(outcome.count, len(item.topics))), Heard.of([]))
             self._keep(replace(rest, lists_number=-1))
@@ -288,8 +288,8 @@ class Holding:
             return
         if item.tick is not None:
             self.file(timeless.timed(item.tick * TICK_MS), now)
-        elif not item.is_covered:
-            self.withhold(timeless.timed(received_ms))
+        elif len(timeless.key) and not item.is_covered:  # With its source, a twin's reading can stand for it.
+            self.to_withhold.append(self.hold(Undated.of(source.name, timeless.timed(received_ms))))
         if item.need:  # A mistyped setting must not use a message up.
             for at in (
                 outcome.problems.keys() - set(given.message[is_new | is_doubtful].tolist()) - outcome.broken

@@ -166,6 +166,9 @@ class Lists:
         self.kind_bits = np.array([*(bits.get(device, 0) for device in self._ids), 0], np.int64)
         self.since_ms = self._since_ms(kinds)
         """From when it has had those kinds, and they their present ranges."""
+        left = (self._ids[at] for at in np.flatnonzero(self.kind_bits[:-1] == 0).tolist())
+        self.moved = sum(self.keys[each] for each in left if each in given.foreign) % (1 << 63)
+        """A checksum of the devices that have moved from the hubs to gateways."""
         self._terms = self._terms_of_means()
         self.sensors = Sensors.of(self._terms, timing, kinds, self.keys.keys())
         self.dating = MeanDating(self._terms, timing)

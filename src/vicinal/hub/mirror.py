@@ -2,20 +2,24 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
 from vicinal.aio import Background
 from vicinal.core.errors import InputError
+from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.hub.core import HubCore
 from vicinal.hub.filing import Now
 from vicinal.hub.log import Entry, Log
 from vicinal.hub.twins import FORMAT, Feed, Frame, Hello, State
+from vicinal.site import paths
 from vicinal.site.hub_file import HubFile
-from vicinal.site.settings import Hub, authority
+from vicinal.site.settings import authority
 
 SILENCE_S = 3.0
 REDIAL_S = 0.2
@@ -41,6 +45,9 @@ class Mirror:
         self._now, self._heard = now, heard
         self._feeds: dict[asyncio.StreamWriter, tuple[str, Feed]] = {}
         self._calls: set[asyncio.StreamWriter] = set()
+        self._called: set[str] = set()
+        """The twins that have a task which calls them."""
+        self._has_new_file = asyncio.Event()
         self._unsynced, self._synced = 0, asyncio.Event()
         self.errors: dict[str, str] = {}
         """Why the last call to each twin ended."""
@@ -57,7 +64,7 @@ class Mirror:
                     answer,
                     host,
                     own.link_port,
-                    ssl=self._file.server_context(),
+                    ssl=self._renewing(self._file.server_context),
                     ssl_handshake_timeout=SILENCE_S,
                 )
             except OSError as error:
@@ -65,11 +72,24 @@ class Mirror:
                     f"cannot listen for twins on {authority(host, own.link_port)}: {error}"
                 ) from None
             try:
-                for twin in self._file.twins:
-                    tasks.spawn(self._keep_copying(twin))
-                await asyncio.Event().wait()
+                while True:
+                    for name in self._core.twins.keys() - self._called:
+                        self._called.add(name)
+                        tasks.spawn(self._keep_copying(name))
+                    await self._has_new_file.wait()
+                    self._has_new_file.clear()
             finally:
                 server.close()
+
+    def follow(self, file: HubFile) -> None:
+        """Takes up a renewed bundle's twins and their addresses."""
+        self._file = file
+        self._core.change_twins(tuple(each.name for each in file.twins), self._now())
+        self._has_new_file.set()
+
+    def _renewing(self, load: Callable[[], ssl.SSLContext]) -> ssl.SSLContext:
+        key = paths.hub_key(Path(self._file.folder), self._file.name)
+        return RenewingContext([str(key)], load, partial(self._core.notices.tell, "key"))
 
     def committed(self, entry: Entry, state: State) -> None:
         self._unsynced = 0
@@ -109,34 +129,39 @@ class Mirror:
             self._feeds.pop(writer, None)
             writer.transport.abort()
 
-    async def _keep_copying(self, twin: Hub) -> None:
-        address = authority(twin.host, twin.link_port)
-        call = partial(
-            asyncio.open_connection, twin.host, twin.link_port, server_hostname=twin.name, limit=1 << 20
-        )
-        context = self._file.client_context()
-        while True:
+    async def _keep_copying(self, name: str) -> None:
+        """Returns once that hub is no longer a twin."""
+        context = self._renewing(self._file.client_context)
+        while twin := next((each for each in self._file.twins if each.name == name), None):
+            address = authority(twin.host, twin.link_port)
             try:
                 async with asyncio.timeout(SILENCE_S):
-                    reader, writer = await call(ssl=context)
+                    reader, writer = await asyncio.open_connection(
+                        twin.host, twin.link_port, ssl=context, server_hostname=name, limit=1 << 20
+                    )
                 self._calls.add(writer)
                 try:
                     await self._copy(twin.name, reader, writer)
                 finally:
                     self._calls.discard(writer)
-                    self._core.twins[twin.name].hung_up()
+                    if known := self._core.twins.get(name):
+                        known.hung_up()
                     writer.transport.abort()
             except _FAILURES as error:
                 cause = "it hung up" if isinstance(error, EOFError) else str(error) or "no answer in time"
                 self.errors[twin.name] = f"{address}: {cause}"
             await asyncio.sleep(REDIAL_S)
+        self._called.discard(name)
+        self.errors.pop(name, None)
 
     async def _copy(self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if self._name_of(writer) != name:
+        if self._name_of(writer) != name or name not in self._core.twins:
             raise OSError("its certificate has been revoked")
         _send(writer, Hello(FORMAT, self._core.own.site, self._core.twins[name].cursor))
         while True:
             frame = await _receive(reader, Frame)
+            if name not in self._core.twins:
+                return
             self._core.hear_twin(name, frame, self._now())
             self._heard(frame)
             self.errors.pop(name, None)

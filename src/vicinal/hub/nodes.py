@@ -54,6 +54,9 @@ class Nodes:
         self._store = ListStore(file, data_dir)
         self._trust = Trust(file, data_dir)
         self._refreshing = asyncio.Lock()
+        self._told_addresses: tuple[tuple[str, str, int], ...] = ()
+        self.unreached: set[str] = set()
+        """The nodes whose last call got no answer."""
         self._forked = False
         """Whether the site has gone on without the change that the lists are of."""
         self._acknowledged: dict[tuple[str, ...], tuple[str, int, float]] = {}
@@ -84,6 +87,26 @@ class Nodes:
                 if turn < len(self.names):
                     log.warning("waiting for the sensor list: %s", error)
                 await asyncio.sleep(RETRY_S)
+
+    async def follow(self, file: HubFile) -> None:
+        """Takes up a renewed bundle's token, addresses and revocations."""
+        self._file, known = file, self._trust.revoked
+        self._trust.revoked = known.union(file.revoked)
+        self._take_up()
+        if self._trust.revoked != known:
+            await self.close()
+
+    async def ask_for_addresses(self, node: str) -> None:
+        self._told_addresses = (await self._ask(node, AskIndex(), HubIndex)).nodes
+
+    def misaddressed(self) -> list[str]:
+        """Names each node that does not answer at the address in the hub's file, and has another."""
+        return [
+            f"it cannot reach {name} at {authority(*self._addresses[name])}, and the nodes give "
+            f"{authority(host, port)} for it; if its host has changed, renew this hub's bundle"
+            for name, host, port in self._told_addresses
+            if name in self.unreached and self._addresses.get(name, (host, port)) != (host, port)
+        ]
 
     def twin_of(self, peercert: dict[str, Any] | None) -> str | None:
         """The other hub that a verified certificate proves, unless it is known to be revoked."""
@@ -178,11 +201,16 @@ class Nodes:
         address = authority(*self._addresses[node])
         try:
             async with self._session.post(
-                f"https://{address}/v1/reports", data=msgspec.msgpack.encode(request), server_hostname=node
+                f"https://{address}/v1/reports",
+                data=msgspec.msgpack.encode(request),
+                server_hostname=node,
+                headers={"Authorization": f"Bearer {self._file.token}"},
             ) as response:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
+            self.unreached.add(node)
             raise Unavailable(f"{node} at {address}: {str(error) or 'no answer in time'}") from None
+        self.unreached.discard(node)
         try:
             return msgspec.msgpack.decode(body, type=answer)
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -205,6 +233,6 @@ class Nodes:
         context.sslobject_class = Checked
         return aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=120),
-            headers={"Authorization": f"Bearer {self._file.token}", "Content-Type": CONTENT_TYPE},
+            headers={"Content-Type": CONTENT_TYPE},
             timeout=TIMEOUT,
         )

@@ -5,14 +5,17 @@ import logging
 import math
 import re
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 import numpy as np
 from paho.mqtt.client import topic_matches_sub
 
 from vicinal.core.errors import InputError
+from vicinal.core.quantities.kinds import Kinds
 from vicinal.gateway.inputs.frames import FrameMemory
 from vicinal.gateway.inputs.parsers import Parser, parser_of
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading
@@ -20,6 +23,7 @@ from vicinal.gateway.inputs.receiver import MISSING_KIND, REFUSED, UNREADABLE
 from vicinal.gateway.inputs.settings import MqttSettings, PayloadSettings, payload_settings, topic_of
 from vicinal.gateway.inputs.unread import Counters
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.large_messages import LARGE_BYTES, LargeMessages
 from vicinal.hub.lists import KIND_MASK, Lists
 from vicinal.hub.missing_kinds import FleetKinds
 from vicinal.hub.readings import Heard
@@ -85,9 +89,15 @@ class Outcome:
 
 class Input:
     def __init__(
-        self, name: str, settings: PayloadSettings, frames: FrameMemory, tally: Tally, notices: Notices
+        self,
+        name: str,
+        settings: PayloadSettings,
+        frames: FrameMemory,
+        tally: Tally,
+        notices: Notices,
+        worker: Executor | None = None,
     ) -> None:
-        """`name` is its heading in inputs.toml."""
+        """`name` is its heading in inputs.toml. With a `worker`, large messages are parsed there."""
         self.name, self.settings, self._frames = name, settings, frames
         self._tally, self._notices = tally, notices
         self.digest = hashlib.blake2b(
@@ -96,19 +106,41 @@ class Input:
         self._counters, self._missing = Counters({}), FleetKinds()
         self._is_common = True
         """Whether the last message that was parsed would be as sound from any device of its kinds."""
+        self._worker, self.trouble = worker, ""
+        self._kinds: Kinds | None = None
         self._bad, self.deadline = 0, Deadline()
 
     def follow(self, lists: Lists) -> None:
-        """Raises `InputError` if the settings name a kind or a unit that the site lacks."""
-        settings, period_s = self.settings, lists.timing.period_s
-        self._parser: Parser = parser_of(settings, lists.kinds, self._frames, period_s, self._counters)
-        prober = parser_of(settings, lists.kinds, FrameMemory(), period_s, Counters({}))
-        self._lists, self._templates = lists, Templates(prober, lists, settings)
+        """Raises `InputError` if the settings name a kind or a unit that the site has never had."""
+        settings, period_s, kinds = self.settings, lists.timing.period_s, self._suitable_kinds(lists)
+        self._kinds = kinds
+        self._parser: Parser = parser_of(settings, kinds, self._frames, period_s, self._counters)
+        prober, spare = (parser_of(settings, kinds, FrameMemory(), period_s, Counters({})) for _ in range(2))
+        self._lists, self._templates = lists, Templates(prober, lists, settings, kinds)
+        self._large = None
+        if self._worker and settings.format not in _WITH_FRAMES:  # The memory of frames is the loop's.
+            self._large = LargeMessages(self._worker, lambda message: spare(message, lists.sensors))
         self._doubted = np.zeros(len(lists.device_keys), np.int64)
         """By `Lists.numbers`, a bit for the code of each kind in `FleetKinds.doubted`."""
         for device in self._missing.doubted:
             self._mark(device)
         self._tally.losses.retract(UNLISTED, lambda name: bool(lists.sensors.owner(name)))
+
+    def _suitable_kinds(self, lists: Lists) -> Kinds:
+        """An edit may change a kind so that a field's unit no longer fits it.
+
+        The parsers are then made with an earlier table, and hold back only that field's values.
+        """
+        errors = []
+        for kinds in filter(None, [*(term.kinds for term in reversed(lists.given.terms)), self._kinds]):
+            try:
+                self.settings.fields_of(kinds)
+            except InputError as error:
+                errors.append(error)
+                continue
+            self.trouble = f"{self.name} no longer suits the site's kinds: {errors[0]}" if errors else ""
+            return kinds
+        raise errors[0]
 
     def may_bring(self, topic: str) -> bool:
         """A post's topic is empty."""
@@ -117,9 +149,14 @@ class Input:
         return not topic
 
     def read(
-        self, topics: Sequence[str], payloads: Sequence[bytes], now_s: float, retained: bool = False
+        self,
+        topics: Sequence[str],
+        payloads: Sequence[bytes],
+        now_s: float,
+        retained: bool = False,
+        may_wait: bool = True,
     ) -> Outcome:
-        """Reads at least the first, and goes on until the deadline.
+        """Reads until the deadline, and at least the first, unless it is large and `may_wait` for the worker.
 
         A `retained` message with no time was counted when it was new.
         """
@@ -129,20 +166,28 @@ class Input:
         left.reverse()
         while left:
             message = Message(payloads[place := left.pop()], now_s, topics[place])
+            parse: Callable[[], Parsed] = partial(self._parser, message, self._lists.sensors)
+            if len(message.payload) > LARGE_BYTES and self._large and may_wait:
+                later = (Message(payloads[at], now_s, topics[at]) for at in reversed(left))
+                if not (found := self._large.take(message, later)):
+                    left.append(place)
+                    break
+                message, parse = found[0], found[1].result
             counts["parsed_messages"] += 1
             doubted = len(self._missing.doubted)
-            parsed, own = self._parse(place, message, outcome)
+            parsed, own = self._parse(place, message, parse, outcome)
             rows += own
             if (len(self._missing.doubted) < doubted or self._learn(message, parsed)) and left:
                 more, surplus, rest = self._by_templates([subjects[at] for at in left], now_s)
                 outcome.surplus.update(left[at] for at in surplus)
                 parts += [each._replace(message=np.array(left)[each.message]) for each in more]
                 left = [left[at] for at in rest]
-            if left and (len(rows) >= ROWS_AT_ONCE or self.deadline.is_past):
-                outcome.count = left[-1]
-                outcome.surplus = {at for at in outcome.surplus if at < outcome.count}
-                parts = [each.at(each.message < outcome.count) for each in parts]
+            if len(rows) >= ROWS_AT_ONCE or self.deadline.is_past:
                 break
+        if left:
+            outcome.count = left[-1]
+            outcome.surplus = {at for at in outcome.surplus if at < outcome.count}
+            parts = [each.at(each.message < outcome.count) for each in parts]
         counts["messages"] += outcome.count
         heard = parts[0] if len(parts) == 1 and not rows else Heard.joined([*parts, Heard.of(rows)])
         outcome.heard = heard.at(heard.dated) if retained else heard
@@ -156,11 +201,13 @@ class Input:
             self._templates.known.clear()
             return [], [], list(range(len(subjects)))
 
-    def _parse(self, place: int, message: Message, outcome: Outcome) -> tuple[Parsed, list[Row]]:
+    def _parse(
+        self, place: int, message: Message, parse: Callable[[], Parsed], outcome: Outcome
+    ) -> tuple[Parsed, list[Row]]:
         """It never raises, or the broker would send the same message to every hub again, for ever."""
         try:
             try:
-                parsed = self._parser(message, self._lists.sensors)
+                parsed = parse()
             except InputError as error:
                 (parsed := Parsed()).cannot_read(str(error))
             rows, ambiguous = self._rows(place, parsed, message.received_s)

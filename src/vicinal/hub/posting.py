@@ -21,7 +21,9 @@ NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it ag
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
 UNWITNESSED = "it has no time, and neither the other hubs nor the nodes confirm its key; send it again"
 OLD_LIST = "it names a device or kind that the hub's list lacks, and no node confirms that; send it again"
-SHUT_OUT = "the nodes refuse this hub, and no other hub answers it; post to another, and renew its bundle"
+SHUT_OUT = (
+    "the nodes refuse this hub, and no hub that they admit answers it; post to another, and renew its bundle"
+)
 
 Reply = Callable[[int, int, Sequence[str]], None]
 """Takes the status, the number of readings and the problems."""
@@ -77,7 +79,8 @@ class Posting:
             source, own = self._inputs[name], [post for post in posts if post.source == name]
             outcome = source.read([""] * len(own), [post.payload for post in own], now.wall_s)
             left += own[outcome.count :]
-            self._take(source, own[: outcome.count], outcome, now)
+            if outcome.count:
+                self._take(source, own[: outcome.count], outcome, now)
         self.waiting[:0] = sorted(left, key=lambda each: each.came_s)
 
     def _take(self, source: Input, posts: list[Post], outcome: Outcome, now: Now) -> None:

@@ -83,7 +83,7 @@ class Job:
 
 class Reporter:
     def __init__(self, log: Log, site: str, timing: Timing, has_twins: bool) -> None:
-        self._has_twins, self._verdict_s = has_twins, VERDICT_S if has_twins else 0.0
+        self.has_twins = has_twins
         self._unsure_s: dict[int, dict[int, float]] = {}
         """By window and key, since when a late original has waited for that."""
         self._timing, self._window_ms = timing, 1000 * timing.window_s
@@ -147,7 +147,7 @@ class Reporter:
         reports = reports_of(index, places, window, own, before, lists.timing, self._site)
         # A late window may have been loaded from a recording, and a lone hub's log may be lost. Twins' live
         # reports need no parts, as the twins add their readings up themselves.
-        if not (is_live and self._has_twins):
+        if not (is_live and self.has_twins):
             reports = with_parts(reports, index, places, own, lists.timing)
         job.reports = dict(zip(places.tolist(), reports, strict=True))
         twice = np.flatnonzero(readings.conflicts())
@@ -196,7 +196,7 @@ class Reporter:
         if len(keys):
             self._unsure_s[window] = {key: before.get(key, awake_s) for key in keys.tolist()}
         since_s = np.array([before.get(key, awake_s) for key in keys.tolist()])
-        return np.asarray(awake_s >= since_s + self._verdict_s)
+        return np.asarray(awake_s >= since_s + (VERDICT_S if self.has_twins else 0.0))
 
     def settle(self, job: Job, failed: Collection[int], stored_s: float) -> bool:
         """`failed` are the groups whose reports were not stored. Returns whether anything is still owed."""

@@ -129,7 +129,7 @@ class Running:
         """Twins hang up on a hub that is revoked. It must learn that before it confirms on one disk."""
         awake_s, was_alone = self.now().awake_s, self.is_alone
         states = [each.current(awake_s) for each in self.core.twins.values()]
-        self.is_alone = not any(states)
+        self.is_alone = not any(each and not each.is_shut_out for each in states)
         if all(states):
             self._witnesses.met_s = elapsed_s() - PAUSE_S - SILENCE_S
         self._witnesses.unmet = [name for name, each in self.core.twins.items() if not each.cursor.run]
@@ -144,8 +144,8 @@ class Running:
         self._has_started |= self.core.is_ready(self.now())
         messages = 0
         while self._has_started and not self.core.is_stopping:
-            messages += sum(each.pump(self.now()) for each in self.sessions if each.has_unread)
-            if time.monotonic() > until_s or not any(each.has_backlog for each in self.sessions):
+            messages += (taken := sum(each.pump(self.now()) for each in self.sessions if each.has_unread))
+            if not taken or time.monotonic() > until_s or not any(each.has_backlog for each in self.sessions):
                 break
             await asyncio.sleep(0)
         return messages

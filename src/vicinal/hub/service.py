@@ -1,12 +1,14 @@
 """The hub's process. If its disk fails, it drops all that rests on the log, and starts again from that."""
 
 import asyncio
+import itertools
 import logging
 import math
 import re
 import signal
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
 from pathlib import Path
@@ -41,7 +43,7 @@ from vicinal.site.input_secrets import make_secrets
 REOPEN_S, ASKING_S = 2.0, 1.5
 HUNG_S = 5.0
 """A hub whose commit has taken this long takes no posts until that ends."""
-LISTS_RETRY_S = 5.0
+LISTS_RETRY_S, BUNDLE_S, ADDRESSES_S = 5.0, 1.0, 10.0
 FORMER_IDS_MAX = 100_000
 SETTLING_S = 10.0
 """After a start, it has this long to find its twins and its brokers before that makes the site unhealthy."""
@@ -64,6 +66,7 @@ class Hub:
         self._closed = "it is starting"
         """Why it is not running."""
         self._stopping, self._began_s = asyncio.Event(), time.monotonic()
+        self._worker = ThreadPoolExecutor(1, "large messages")
         self._fit_s, self._lists_trouble = 0.0, ""
         self._status = Batch(file.name, 0.0, [])
 
@@ -86,8 +89,10 @@ class Hub:
             self._former: Memo[list[str]] = Memo(self._data_dir / "former-devices", list[str], self.notices)
             self._former_ids = {device_key(each): each for each in self._former.read() or ()}
             try:
-                await together(self._work(), serve(self, self._inputs, self._host, self._file.own.port))
+                serving = serve(self, self._inputs, self._host, self._file.own.port)
+                await together(self._work(), serving, self._follow_bundle())
             finally:
+                self._worker.shutdown(wait=False, cancel_futures=True)
                 await self._nodes.close()
 
     async def _work(self) -> None:
@@ -105,7 +110,34 @@ class Hub:
             self._lists = await asyncio.to_thread(self._index_lists, before)
             tasks.spawn(self._follow_lists())
             tasks.spawn(self._keep_status())
+            tasks.spawn(self._ask_for_addresses())
             await self._keep_running()
+
+    async def _follow_bundle(self) -> None:
+        """The twins' link follows the hub's key by itself."""
+        while True:
+            await asyncio.sleep(BUNDLE_S)
+            try:
+                file = await asyncio.to_thread(self._file.renewed)
+            except (InputError, OSError) as error:
+                self.notices.tell("bundle", f"carrying on with its old files: {error}")
+                continue
+            self.notices.withdraw("bundle")
+            if file != self._file:
+                self._file = file
+                if self.running:
+                    self.running.mirror.follow(file)
+                await self._nodes.follow(file)
+
+    async def _ask_for_addresses(self) -> None:
+        """A node that does not answer may have a new host, which the others know."""
+        for turn in itertools.count():
+            await asyncio.sleep(ADDRESSES_S)
+            names = self._nodes.names
+            reached = [each for each in names if each not in self._nodes.unreached]
+            if 0 < len(reached) < len(names):
+                with suppress(Unavailable):
+                    await self._nodes.ask_for_addresses(reached[turn % len(reached)])
 
     async def _await_newest_lists(self) -> None:
         """A bundle's may be old, and would refuse the devices that have been added since."""
@@ -180,7 +212,7 @@ class Hub:
         own = Identity(file.site, file.name, tuple(each.name for each in file.twins), file.secret)
         try:
             parts = own, self._inputs, self._lists, own_log, self.tally, self.notices, self._clock.now()
-            core = await asyncio.to_thread(HubCore, *parts)
+            core = await asyncio.to_thread(HubCore, *parts, self._worker)
             core.is_stopping = self._stopping.is_set()
             if core.filing.lists is not self._lists:
                 core.follow(self._lists)
@@ -188,6 +220,8 @@ class Hub:
                 file, self._inputs, core, own_log, self._clock, self._nodes, self._uplink, self._data_dir
             )
             self.running.upkeep.former_ids = self._former_ids
+            if self._file is not file:
+                self.running.mirror.follow(self._file)
             await self.running.run(self._host)
         finally:
             if self.running:
@@ -215,7 +249,14 @@ class Hub:
         core = self.running.core
         if core.unsynced is not None and (hung_s := self._clock.awake_s - core.sealed_s) > HUNG_S:
             return f"its disk has not finished a write in {hung_s:,.0f} s"
+        if self._is_cut_off() and (twin := core.twin_with_a_move(self.running.now())):
+            return (
+                f"it cannot reach the nodes, and {twin} has a newer list by which devices have left the hubs"
+            )
         return ""
+
+    def _is_cut_off(self) -> bool:
+        return self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
 
     def unready(self) -> str:
         """Why devices should post to another hub."""
@@ -242,8 +283,7 @@ class Hub:
             return [self._closed] if time.monotonic() > self._began_s + SETTLING_S else []
         core, now = running.core, running.now()
         troubles = [each.trouble for each in running.sessions if each.trouble]
-        is_cut_off = self._uplink.heard_s < monotonic_s() - 2 * BEAT_S
-        core.unfit = next(iter(troubles), "it cannot reach the nodes" if is_cut_off else "")
+        core.unfit = next(iter(troubles), "it cannot reach the nodes" if self._is_cut_off() else "")
         if time.monotonic() < self._began_s + SETTLING_S:
             return core.holding.unread.needs()
         if core.unfit or not core.state.unfit:
@@ -261,7 +301,7 @@ class Hub:
             None,
             [self._lists_trouble, running.upkeep.trouble, self._closure() if not core.is_stopping else ""],
         )
-        return troubles + core.holding.unread.needs()
+        return troubles + core.input_troubles() + self._nodes.misaddressed() + core.holding.unread.needs()
 
     async def _keep_status(self) -> None:
         saved, told, clear_s = self.tally.losses.saved(), set[str](), time.monotonic()

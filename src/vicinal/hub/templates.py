@@ -20,7 +20,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.hints.signs import TELLING_NUMBERS
-from vicinal.core.quantities.kinds import KindSpec
+from vicinal.core.quantities.kinds import Kinds, KindSpec
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.gateway.inputs.documents import time_in
 from vicinal.gateway.inputs.parsers import Parser
@@ -131,11 +131,10 @@ def _iso_s(text: bytes) -> float:
 class Templates:
     """One input's, under one set of lists. It needs a parser of its own, as those remember what they read."""
 
-    def __init__(self, parser: Parser, lists: Lists, settings: PayloadSettings) -> None:
+    def __init__(self, parser: Parser, lists: Lists, settings: PayloadSettings, kinds: Kinds) -> None:
+        """`kinds` are those that the parser was made with."""
         self._parser, self._lists, self._is_utc = parser, lists, settings.time_zone == "UTC"
-        self._special = [
-            each for field in settings.fields_of(lists.kinds).values() for each in field.missing or ()
-        ]
+        self._special = [each for field in settings.fields_of(kinds).values() for each in field.missing or ()]
         self.known: list[Template] = []
         self._credit = float(FIRST_PROBES)
 

@@ -111,7 +111,7 @@ class Ticks(Generic[T]):
     """One session's stream. `reached` is the tick up to which an earlier process had judged it."""
 
     def __init__(self, timing: Timing, hubs: int, reached: int = 0) -> None:
-        self._hubs = hubs
+        self.hubs = hubs
         self._period_ticks = 1000 * timing.period_s // TICK_MS
         self._window_ticks = 1000 * timing.window_s // TICK_MS
         self.current: Stretch[T] = Stretch(reached, is_adrift=True)
@@ -228,7 +228,7 @@ class Ticks(Generic[T]):
         if len(self._last) > SPANS_KEPT:
             del self._last[min(self._last, key=lambda name: self._last[name].number)]
         # A hub whose clock is ahead may have given a higher tick in the part of the stream that was missed.
-        if len(self._heard) < self._hubs and tick.number < min(self._heard.values()) + SKEW_TICKS:
+        if len(self._heard) < self.hubs and tick.number < min(self._heard.values()) + SKEW_TICKS:
             return
         if not (is_next or own.is_adrift):
             own.awaited = {name for name, last in self._last.items() if last.number >= before - SILENT_TICKS}

@@ -64,6 +64,11 @@ class State(msgspec.Struct, frozen=True):
     clock_since: int = 0
     retracted: int = 0
     """They are `Retractions.clock_since` and `Retractions.newest`."""
+    is_shut_out: bool = False
+    """Whether the nodes refuse it, so that it can deliver nothing."""
+    lists_number: int = 0
+    moved: int = 0
+    """`Lists.moved`"""
 
 
 class Frame(msgspec.Struct, frozen=True):

@@ -126,7 +126,7 @@ class Upkeep:
 
     async def _deliver(self, task: Task) -> None:
         core, began_s = self._core, monotonic_s()
-        lists = core.filing.lists
+        lists, self._reporter.has_twins = core.filing.lists, bool(core.twins)
         job = await asyncio.to_thread(
             self._reporter.job, lists, task.window, task.is_live, self._now().awake_s
         )
@@ -139,6 +139,9 @@ class Upkeep:
             failed.add(NO_GROUP)
         if failed and await self._give_up(job, failed):
             failed.clear()
+            result.stored_s = (
+                result.stored_s or self._now().wall_s
+            )  # Only blocks with a time can be owed again.
         if len(job.misplaced.key):
             core.holding.file(job.misplaced, self._now())
             await self._after_commit()

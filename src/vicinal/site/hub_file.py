@@ -62,6 +62,13 @@ class HubFile(msgspec.Struct, frozen=True, omit_defaults=True):
             raise InputError(f"{site_path / paths.SETTINGS} does not list hub {name}")
         return msgspec.structs.replace(file, folder=str(site_path))
 
+    def renewed(self) -> "HubFile":
+        """As its folder has it now. Raises `InputError`."""
+        file = self.load(self.folder, self.name)
+        if file.site != self.site:
+            raise InputError(f"{paths.hub_file(Path(self.folder), self.name)} is now another site's")
+        return file
+
     def encode(self) -> bytes:
         return msgspec.json.encode(msgspec.structs.replace(self, folder="")) + b"\n"
 
