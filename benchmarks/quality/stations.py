@@ -66,7 +66,7 @@ def score_drift(network: Network, days: list[Day]) -> None:
     def reasons(values: np.ndarray) -> np.ndarray:
         """(days, sensors)"""
         check = DriftCheck(network.kinds[Kind.PM25], network.xyz_m(rows))
-        return np.array([check.add(day) or check.result().reason for day in values])
+        return np.array([check.add(day, day) or check.result().reason for day in values])
 
     real = reasons(readings)
     flagged = np.isin(real, DRIFTING)

@@ -7,10 +7,10 @@ import pytest
 
 from tests.api.rig import START_S, Rig
 from tests.archive.past import vicinal
-from tests.quality.town import CHEAP, REFERENCES, SENSORS, STATIONS, Town
+from tests.quality.town import CHEAP, HYGROMETERS, REFERENCES, SENSORS, STATIONS, Town
 from vicinal.core.timing import HOUR_S, Timing
 from vicinal.quality.air import AirTable, Correction
-from vicinal.quality.calibration import LEVEL_DAYS
+from vicinal.quality.screens import LEVEL_DAYS
 
 LEARNED = slice(31 * 24, None)
 AWAY = slice(STATIONS, None)
@@ -168,3 +168,43 @@ def test_skimming_the_earlier_days_changes_no_answer():
     assert np.isfinite(expected.values).any()
     np.testing.assert_array_equal(found.values, expected.values)
     np.testing.assert_array_equal(found.reason, expected.reason)
+
+
+@pytest.mark.parametrize("stuck_at", [99.9, 1.0, np.nan])
+@pytest.mark.parametrize(
+    "failed", [slice(3, None, 4), slice(3, None), slice(None)], ids=["few", "most", "all"]
+)
+def test_bounds_hold_when_hygrometers_stick_or_die(failed, stuck_at):
+    town, since = Town.make(11, damp_gain=1.2), slice(45 * 24, None)
+    town.readings[since, HYGROMETERS][:, failed] = stuck_at
+    _, low, high, _ = corrected(town)
+    assert held(town, low, high, (since, failed)) > 0.93
+
+
+@pytest.mark.parametrize("stations", [1, 3])
+@pytest.mark.parametrize("factor", [0, 1000])
+def test_stations_that_fail_together_leave_the_bounds_true_and_teach_nothing(stations, factor):
+    town, failed, after = Town.make(12), slice(50 * 24, 54 * 24), slice(54 * 24, None)
+    sound = corrected(town, stations)
+    town.readings[failed, REFERENCES] *= factor
+    mean, low, high, _ = corrected(town, stations)
+    assert held(town, low, high, (failed, AWAY)) > 0.93
+    assert error(town, mean, (failed, AWAY)) < error(town, town.readings[:, CHEAP], (failed, AWAY)) / 2
+    assert error(town, mean, (after, AWAY)) < 1.2 * error(town, sound[0], (after, AWAY))
+
+
+def test_an_hour_has_one_value_whatever_period_is_asked_for(recording, tmp_path):
+    _, folder = recording
+    for name, days in ("all", ()), ("last", ("--days", 3)):
+        vicinal(
+            "air",
+            folder,
+            "--references",
+            folder / "stations.csv",
+            "--out",
+            tmp_path / f"{name}.parquet",
+            *days,
+        )
+    whole, last = (pq.read_table(tmp_path / f"{name}.parquet") for name in ("all", "last"))
+    assert len(last) == 3 * 24 * SENSORS and last["air_mean"].null_count < len(last) / 10
+    assert last.equals(whole[-len(last) :])

@@ -16,7 +16,8 @@ from tests.quality.town import CHEAP, HYGROMETERS, SENSORS, Town
 from vicinal.client.client import Client
 from vicinal.core.timing import Timing
 from vicinal.quality.devices import Devices, summary
-from vicinal.quality.source import opened
+from vicinal.quality.source import Recorded, opened
+from vicinal.recording import conflicts
 from vicinal.results import hour_table
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -141,3 +142,58 @@ def test_a_sensor_that_was_heard_lately_is_found_without_reading_its_whole_hour(
         with opened(rig.site.path, 60) as source:
             heard_s = source.devices().last_heard_s - START_S
     assert set(heard_s) == {60 * 46, 60 * 49} and 0 < sum(periods_s) < 600
+
+
+def test_a_sensor_is_judged_by_its_suspect_hours_too():
+    town = Town.make(0)
+    town.readings[:, 7] *= 8
+    is_suspect = np.arange(len(town.network)) == 7
+    days = (
+        day._replace(
+            mean=np.where(is_suspect, np.nan, day.mean), suspect=np.where(is_suspect, day.mean, np.nan)
+        )
+        for day in town.days()
+    )
+    table = Devices(town.network, days).table().to_pylist()
+    assert [(row["sensor_id"], row["drift_reason"]) for row in table if row["drifting"]] == [("s7", "far")]
+
+
+def test_sensors_on_one_rack_are_compared_with_those_beyond_it():
+    town = Town.make(1)
+    town.network.lat[:26], town.network.lon[:26] = town.network.lat[0], town.network.lon[0]
+    town.readings[:, 7] *= 2.2
+    assert flagged(town) == {("s7", "pm25"): "far"}
+
+
+def recorded(folder, periods_s, readings):
+    folder.mkdir()
+    listed = (
+        f"{name},town,pm25,51,4.{at},{period_s}\n" for at, (name, period_s) in enumerate(periods_s.items())
+    )
+    (folder / "sensors.csv").write_text(
+        "sensor_id,district_id,kind,lat,lon,reading_period_s\n" + "".join(listed)
+    )
+    rows = (f"{at_s},{name},{value}\n" for at_s, name, value in readings)
+    (folder / "readings.csv").write_text("time,sensor_id,value\n" + "".join(rows))
+    return Recorded(folder)
+
+
+def test_slow_devices_have_the_capture_of_what_came(tmp_path):
+    periods_s = {"a": 2400, "b": 7200, "c": 21_600, "half": 7200, "eager": 600}
+    sent = {name: range(0, 2 * 86_400, period_s) for name, period_s in periods_s.items()}
+    sent |= {"half": sent["half"][::2], "eager": range(0, 86_400, 60)}
+    readings = [(START_S + at_s, name, 10) for name, times in sent.items() for at_s in times]
+    table = recorded(tmp_path / "slow", periods_s, readings).devices().table()
+    assert table["capture"].to_pylist() == pytest.approx([1, 1, 1, 0.5, 0.5], abs=0.02)
+
+
+@pytest.mark.parametrize("held_rows", [10, 10**6])
+def test_a_repeated_row_counts_once_and_a_conflicting_one_not_at_all(tmp_path, monkeypatch, held_rows):
+    monkeypatch.setattr(conflicts, "HELD_ROWS_MAX", held_rows, raising=False)
+    once = [(START_S + at_s, name, at_s % 7) for at_s in range(0, 86_400, 300) for name in "ab"]
+    again = [*once[:300], *once, *once[1:2] * 40, (START_S + 1, "a", 90), (START_S + 1, "a", 95)]
+    [expected], [found] = (
+        recorded(tmp_path / name, {"a": "", "b": ""}, rows).days(None)
+        for name, rows in (("once", once), ("again", again))
+    )
+    np.testing.assert_array_equal(found[1:4], expected[1:4])

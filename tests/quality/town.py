@@ -25,7 +25,7 @@ class Town:
     readings: np.ndarray
 
     @classmethod
-    def make(cls, seed, days=75, size_degrees=0.08):
+    def make(cls, seed, days=75, size_degrees=0.08, damp_gain=0.5):
         rng, hours = np.random.default_rng(seed), 24 * days
 
         def wander(width, keep, spread):
@@ -37,7 +37,7 @@ class Town:
         humidity = (65 + wander(1, 0.9, 12) + np.zeros(SENSORS)).clip(10, 100)
         gain = (
             1.7
-            * (1 + 0.5 * (humidity / 65 - 1))
+            * (1 + damp_gain * (humidity / 65 - 1))
             * np.exp(wander(1, 0.9, 0.15) + rng.normal(0, 0.06, SENSORS))
         )
         cheap = air * gain * np.exp(rng.normal(0, 0.05, air.shape))

@@ -30,6 +30,12 @@ class _Draft:
         self._scope, self._kind, self._ids, self._starts_s = scope, index.layout.kinds[channel], ids, starts_s
         self._published = np.tile(np.array([0, np.nan, 0, 0, 0])[:, None, None], (len(starts_s), len(ids)))
         self.sums = np.zeros((capture.TERMS, len(starts_s), len(ids)))
+        self._share_max = np.ones((len(starts_s), len(ids)))
+
+    def note_periods(self, index: Index, rows: Ints, hour: Ints, owner: Ints) -> None:
+        """Lets an hour hold more than its share of these sensor rows' readings, if they are slow."""
+        period_s = index.layout.city.period_s[index.layout.row_sensor[rows]]
+        self._share_max[hour, owner] = capture.hour_share_max(period_s)
 
     def publish(self, hour: Ints, owner: Ints, values: Values) -> None:
         reach = values.mean - values.lo, values.hi - values.mean
@@ -56,7 +62,7 @@ class _Draft:
         sums: dict[int, Floats] = {self._starts_s[at]: self.sums[:, at].copy() for at in shared}
         share, _, published, _ = self.sums
         due = published / windows[:, None]
-        heard = np.array([np.minimum(share, due), due]) if self._scope == "sensor" else None
+        heard = np.array([np.minimum(share, due * self._share_max), due]) if self._scope == "sensor" else None
         return HourTable(*whose, self._starts_s, measured, mean, down, up, suspect > 0, sums, heard)
 
 
@@ -97,11 +103,12 @@ def from_windows(run: Run, starts_s: list[int], confidence: float) -> Iterator[H
             sensors[:], windows[:] = index.layout.published.size[rows] if scope == "district" else 1, 1
             if scope == "sensor":
                 observed = values.observed * (values.status != ResultStatus.UNKNOWN)
-                share = capture.shares(index.layout, rows[owner], observed).clip(0, 1)
+                share = capture.shares(index.layout, rows[owner], observed)
+                draft.note_periods(index, rows[owner], hour, owner)
                 mean = np.where(np.isnan(alone := run.alone(rows)), values.mean, alone)
                 draft.sums[capture.HEARD, hour, owner] = heard = capture.heard(mean, share, is_leq(channel))
                 if districts := drafts.get(("district", channel)):
-                    districts.add_members(index, rows[owner], hour, heard)
+                    districts.add_members(index, rows[owner], hour, heard / share.clip(1))
     return (draft.table(np.ones(len(starts_s), int)) for draft in drafts.values())
 
 
@@ -114,6 +121,7 @@ def _add_heard(whole: Summed, extents: Ints, sensors: _Draft, districts: _Draft 
     total = np.zeros((len(parts[0]), len(whole.owner)))
     for each, heard in zip(whole.portions, parts, strict=True):
         total[:, each.into] += heard
+        sensors.note_periods(each.layout, each.rows, whole.period[each.into], whole.owner[each.into])
     sensors.sums[capture.HEARD, whole.period, whole.owner] = total
     if districts:
         excess = total[0].clip(1)  # A sensor that sends more than it should is still one member.

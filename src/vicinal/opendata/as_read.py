@@ -14,13 +14,12 @@ from vicinal.core.timing import DAY_S
 from vicinal.opendata.rows import RowMaker
 from vicinal.opendata.settings import PublishSettings
 from vicinal.quality.air import Correction, read_references
-from vicinal.quality.calibration import LEVEL_DAYS
 from vicinal.quality.days import Day, DayMaker, fetch_days, first_days
 from vicinal.quality.source import Published
 from vicinal.schema.errors import NotFound
 from vicinal.schema.limits import DIGEST_DAYS_MAX
 
-EDITION = 2
+EDITION = 3
 """Raise it when the rows' columns or values change, so that every day is written again."""
 
 
@@ -83,8 +82,8 @@ class HoursAsRead:
             air = None
             if self._correction:
                 day = self._to_correct(arrays.day(day_s, tables))
-                if day_s < days[0] - LEVEL_DAYS * DAY_S:
-                    self._correction.skim(day)
+                if day_s < days[0]:
+                    self._correction.warm_up(day, days[0])
                 else:
                     air = self._correction.day(day)
             if day_s in wanted:

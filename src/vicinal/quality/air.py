@@ -14,10 +14,11 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.quantities.kinds import HUMIDITY, KindSpec
 from vicinal.core.settings.rules import Rule
-from vicinal.core.timing import HOUR_S
+from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.quality.calibration import REASONS, UNIT, Calibration
 from vicinal.quality.days import Day, Network
 from vicinal.quality.neighbours import columns, mean
+from vicinal.quality.screens import LEVEL_DAYS
 from vicinal.recording.sensors import not_listed
 from vicinal.recording.tables.table import Mistakes, read_rows
 
@@ -85,6 +86,13 @@ class Correction:
             air.values[:, :, model.rows], air.reason[:, model.rows] = own[:3], own.reason
         return air
 
+    def warm_up(self, day: Day, first_s: float) -> None:
+        """Learns from the next day, which is before the first that is wanted."""
+        if day.start_s < first_s - LEVEL_DAYS * DAY_S:
+            self.skim(day)
+        else:
+            self.day(day)
+
     def skim(self, day: Day) -> None:
         """As `Calibration.skim`."""
         for model in self._models:
@@ -104,8 +112,17 @@ class AirTable:
             {rule.name: np.zeros(4, int) for rule in self._rules},
         )
 
-    def write(self, days: Iterable[Day], path: Path) -> None:
-        write_parquet(map(self.day, days), SCHEMA, path)
+    def write(self, days: Iterable[Day], first_s: float, path: Path) -> None:
+        """It only learns from the days before `first_s`, so an hour has one value whatever the period."""
+
+        def tables() -> Iterator[pa.Table]:
+            for day in days:
+                if day.start_s < first_s:
+                    self._correction.warm_up(day, first_s)
+                else:
+                    yield self.day(day)
+
+        write_parquet(tables(), SCHEMA, path)
 
     def day(self, day: Day) -> pa.Table:
         """The rows of the next day's hours, as far as any readings were due in them."""

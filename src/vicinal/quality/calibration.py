@@ -6,7 +6,6 @@ the errors made at each station while it was left out. No hour's answer depends 
 Arrays are (hours, sensors) or (hours, stations).
 """
 
-import math
 from collections import deque
 from typing import NamedTuple
 
@@ -17,16 +16,8 @@ from scipy.spatial.distance import cdist
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.days import HOURS
-from vicinal.quality.neighbours import (
-    ALL,
-    DAY_HOURS_MIN,
-    SAME_SPOT_M,
-    Neighbours,
-    columns,
-    mean,
-    median,
-    nearest,
-)
+from vicinal.quality.neighbours import ALL, SAME_SPOT_M, columns, mean, median, nearest
+from vicinal.quality.screens import FAILING, Screen, Trailing
 
 UNIT = "µg/m³"
 FLOOR = 5.0
@@ -38,7 +29,7 @@ RIDGE = np.diag([1e-6, 1e-6, 5.0, 0.05, 200.0])
 WEIGHT_MIN = 5.0
 """Of a fit's hours. That is about three days of one station."""
 HALF_LIFE_DAYS = 14
-LEARNING_DAYS, LEVEL_DAYS, BOUND_DAYS, STALE_DAYS = 30, 14, 60, 14
+LEARNING_DAYS, BOUND_DAYS, STALE_DAYS = 30, 60, 14
 ERRORS_MIN, TEACHING_HOURS_MIN = 300, 7 * HOURS
 PAIRED_M = 5_000
 """A station with no sensor on its spot teaches through the nearest, within this."""
@@ -52,7 +43,8 @@ SITE_ROOM = 0.4
 """A log ratio: room for a site unlike the stations', to be divided by the root of their number."""
 LEVEL_SHARE = 0.7
 """Of a sensor's log ratio to its neighbours, since the fit's offset does not scale with it."""
-FAILING = math.log(3)
+DRY, DAMP = 25.0, 98.0
+"""The relative humidities that a bound allows for where no hygrometer can be believed."""
 RANGE = 1.5
 """Times the highest reading that the fit has seen. Beyond it, bounds do not hold."""
 STATION_OFF, JURY_MIN = 0.25, 3
@@ -74,52 +66,8 @@ class _Guess(NamedTuple):
     corrected: Floats
     """Also by the stations' errors in that hour. NaN if none that is near has one."""
     doubt: Floats
-
-
-class _Trailing:
-    """Means over the 24 hours up to each hour."""
-
-    def __init__(self) -> None:
-        self._before: Floats | None = None
-
-    def of(self, today: Floats) -> Floats:
-        both = np.concatenate([np.full_like(today, np.nan) if self._before is None else self._before, today])
-        self._before = today
-        total, count = (
-            np.cumsum(each, axis=0, dtype=float) for each in (np.nan_to_num(both), ~np.isnan(both))
-        )
-        total, count = (each[HOURS:] - each[:HOURS] for each in (total, count))
-        return np.asarray(total / np.where(count >= DAY_HOURS_MIN, count, np.nan))
-
-
-class _Screened(NamedTuple):
-    sound: Floats
-    """The readings, without the hours that are `failing`."""
-    failing: Bools
-    level: Floats
-    """Each sensor's usual log ratio to its neighbours, on the days before."""
-
-
-class _Screen:
-    """Finds the hours in which each sensor `of` is too far from its neighbours, or from its own level."""
-
-    def __init__(self, kind: KindSpec, sensors_m: Floats, of: Ints | slice) -> None:
-        self._margin, self._of, self._neighbours = (
-            kind.margin or math.inf,
-            of,
-            Neighbours(kind, sensors_m, of),
-        )
-        self._levels = deque([np.full(len(sensors_m[of]), np.nan)], maxlen=LEVEL_DAYS)
-        self._lately = _Trailing()
-
-    def day(self, readings: Floats) -> _Screened:
-        level, readings = np.nan_to_num(median(np.array(self._levels), 0, 2)), readings.clip(0)
-        around, readings = self._neighbours.around(readings), readings[:, self._of]
-        odd = np.abs(readings - around) > self._margin
-        apart = self._neighbours.apart(np.where(odd, np.nan, readings), around)
-        self._levels.append(median(apart, 0, DAY_HOURS_MIN))
-        failing = odd | (np.abs(level) > FAILING) | (np.abs(self._lately.of(apart) - level) > FAILING)
-        return _Screened(np.where(failing, np.nan, readings), failing, level)
+    stations: Floats
+    """The median of those that are near."""
 
 
 class Calibration:
@@ -130,13 +78,13 @@ class Calibration:
         self._teachers = np.union1d(paired[paired >= 0], [0])
         """The sensors that stations teach through. The first of all is there so that there is one."""
         self._paired = np.where(paired >= 0, self._teachers.searchsorted(paired), -1)
-        self._screen, self._teachers_screen = (_Screen(kind, sensors_m, of) for of in (ALL, self._teachers))
+        self._screen, self._teachers_screen = (Screen(kind, sensors_m, of) for of in (ALL, self._teachers))
         self._near = nearest(stations_m, sensors_m, STATIONS)
         self._near_others = nearest(stations_m, stations_m, STATIONS, SAME_SPOT_M)
         self._others = (cdist(stations_m, stations_m) > SAME_SPOT_M).astype(float)
         self._sums = np.zeros((len(stations_m), len(RIDGE) + 1, len(RIDGE) + 1))
         """Each station's weighted sums of squares, of the terms and its own values."""
-        self._stations_off = _Trailing()
+        self._stations_off = Trailing()
         self._errors = deque[Floats](maxlen=BOUND_DAYS)
         self._taught_hours = deque([np.zeros(len(stations_m), int)], maxlen=BOUND_DAYS)
         self._highest = deque([0.0], maxlen=BOUND_DAYS)
@@ -145,12 +93,13 @@ class Calibration:
 
     def day(self, readings: Floats, humidity: Floats, stations: Floats) -> Air:
         """Answers for the next day, and then learns from it."""
-        sound, failing, level = self._screen.day(readings)
-        terms, (paired, stations) = _terms(sound, humidity), self._lesson(readings, humidity, stations)
-        at_stations, gains = mean(paired, 2), _solve(self._sums.sum(axis=0))
-        errors = _ratio(stations, (at_stations @ gains).clip(0))
-        guess = _guess((terms @ gains).clip(0), columns(errors, self._near), columns(stations, self._near))
-        value, low, high = self._bounded(guess, level)
+        sound, failing, level, believed = self._screen.day(readings, humidity)
+        paired, stations = self._lesson(readings, humidity, stations)
+        gains = _solve(self._sums.sum(axis=0))
+        errors = _ratio(stations, (mean(paired, 2) @ gains).clip(0))
+        fitted = (_terms(sound, believed) @ gains).clip(0)
+        guess = _guess(fitted, columns(errors, self._near), columns(stations, self._near))
+        value, low, high = _for_any_humidity(self._bounded(guess, level), sound, believed, gains)
         taught_lately = np.array(self._taught_hours)[-STALE_DAYS:].sum(axis=0)
         teaching = (taught_lately > 0) | (self._days == 0)
         cases = {
@@ -161,20 +110,19 @@ class Calibration:
             "beyond_range": sound > RANGE * max(self._highest),
         }
         reason = np.select(list(cases.values()), list(map(REASONS.index, cases)), 0)
-        self._learn(paired, at_stations, stations)
+        self._learn(paired, stations)
         value, low, high = np.where(reason == 0, [value, low, high], np.nan)
         return Air(value, low, high, reason)
 
     def skim(self, readings: Floats, humidity: Floats, stations: Floats) -> None:
         """Only learns from the next day. After `LEVEL_DAYS` more, answers are as if it had been answered."""
-        paired, stations = self._lesson(readings, humidity, stations)
-        self._learn(paired, mean(paired, 2), stations)
+        self._learn(*self._lesson(readings, humidity, stations))
 
     def _lesson(self, readings: Floats, humidity: Floats, stations: Floats) -> tuple[Floats, Floats]:
         """The terms of each station's sensors, and the stations' hours that can be trusted."""
-        sound, _, level = self._teachers_screen.day(readings)
+        sound, _, level, believed = self._teachers_screen.day(readings, humidity)
         beside = mean(columns(sound * np.exp(-level), self._paired), 2)
-        paired = columns(_terms(sound, humidity[:, self._teachers]), self._paired)
+        paired = columns(_terms(sound, believed), self._paired)
         return paired, self._trusted(stations.clip(0), beside)
 
     def _count_near(self, stations: Bools) -> Ints:
@@ -188,14 +136,26 @@ class Calibration:
         return np.where(np.fmin(alone, unexplained) > STATION_OFF, np.nan, stations)
 
     def _bounded(self, guess: _Guess, level: Floats) -> Floats:
-        """The value and the ends of its bound. With no fresh station near, those of the fit alone."""
+        """The value and the ends of its bound. With no fresh station near, those of the fit alone.
+
+        Stations can fail together, as through one feed, and cheap sensors can miss a kind of dust together.
+        So where the stations are further from the fit than it has been known to err, the bound holds both.
+        """
         fitted_reach, corrected_reach = self._reaches()
-        fresh = ~np.isnan(guess.corrected + corrected_reach[0])
-        value = np.where(fresh, guess.corrected, guess.fitted)
-        reach = np.where(fresh, corrected_reach[:, None, None] * guess.doubt, fitted_reach[:, None, None])
         teachers = self._count_near(np.sum(self._taught_hours, axis=0) >= TEACHING_HOURS_MIN)
-        down, up = np.hypot(reach, SITE_ROOM / np.sqrt(teachers.clip(1)))
-        low, high = _scaled(value, -down), _scaled(value, up)
+
+        def ends(value: Floats, reach: Floats) -> Floats:
+            down, up = np.hypot(reach, SITE_ROOM / np.sqrt(teachers.clip(1)))
+            return np.array([_scaled(value, -down), _scaled(value, up)])
+
+        alone = ends(guess.fitted, fitted_reach[:, None, None])
+        corrected = ends(guess.corrected, corrected_reach[:, None, None] * guess.doubt)
+        both = np.array([np.minimum(alone[0], corrected[0]), np.maximum(alone[1], corrected[1])])
+        shift, is_stale = _ratio(guess.corrected, guess.fitted), np.isnan(corrected[0])
+        is_unusual = (shift < fitted_reach[0]) | (shift > fitted_reach[1])
+        low, high = np.where(is_stale, alone, np.where(is_unusual, both, corrected))
+        is_absurd = (np.abs(shift) > FAILING) | (is_unusual & (guess.stations <= 0))
+        value = np.where(is_stale | is_absurd, guess.fitted, guess.corrected)
         # A sensor's lasting difference from its neighbours may be the air's or its own. Both are covered.
         levelled = np.exp(-LEVEL_SHARE * level)
         return np.array([value, low * np.minimum(levelled, 1), high * np.maximum(levelled, 1)])
@@ -210,8 +170,15 @@ class Calibration:
                     reach[:] = errors[rank], errors[-1 - rank]
         return reaches
 
-    def _learn(self, paired: Floats, at_stations: Floats, stations: Floats) -> None:
-        """`paired` is (hours, stations, their sensors, terms), and `at_stations` its mean by station."""
+    def _learn(self, paired: Floats, stations: Floats) -> None:
+        """`paired` is (hours, stations, their sensors, terms).
+
+        A station teaches nothing while it is threefold from the fit, or reads zero in air with dust.
+        """
+        at_stations = mean(paired, 2)
+        fitted = (at_stations @ _solve(self._sums.sum(axis=0))).clip(0)
+        is_absurd = (np.abs(_ratio(stations, fitted)) > FAILING) | ((stations <= 0) & (fitted > FLOOR / 2))
+        stations = np.where(is_absurd, np.nan, stations)
         self._errors.append(self._errors_left_out(paired, at_stations, stations))
         truth = np.broadcast_to(stations[:, :, None, None], (*paired.shape[:3], 1))
         rows = np.concatenate([paired, truth], axis=-1)
@@ -248,6 +215,17 @@ def _terms(sound: Floats, humidity: Floats) -> Floats:
     return np.stack([1 + 0 * sound, sound, sound * damp, damp, (sound - KNEE).clip(0)], axis=-1)
 
 
+def _for_any_humidity(bounded: Floats, sound: Floats, humidity: Floats, gains: Floats) -> Floats:
+    """Widens the bounds that have no humidity by all that the fit says it could change."""
+    value, low, high = bounded
+    assumed, dry, damp = (
+        (_terms(sound, np.where(np.isnan(humidity), each, humidity)) @ gains).clip(0)
+        for each in (np.nan, DRY, DAMP)
+    )
+    least, most = np.sort([_ratio(dry, assumed), _ratio(damp, assumed)], axis=0)
+    return np.array([value, _scaled(low, least), _scaled(high, most)])
+
+
 def _pairs(sensors_m: Floats, stations_m: Floats) -> Ints:
     """(stations, any): the sensors that each station teaches through, and then -1."""
     distance_m, found = KDTree(sensors_m).query(stations_m, range(1, STATIONS + 1))
@@ -266,7 +244,8 @@ def _guess(fitted: Floats, errors: Floats, stations: Floats) -> _Guess:
     """The last axis of `errors` and `stations` has the stations near each sensor."""
     corrected = _scaled(fitted, median(errors, -1))
     disagreement = np.nan_to_num(_ratio(corrected, mean(stations, -1)))
-    return _Guess(fitted, corrected, np.minimum(np.hypot(DOUBT_MIN, disagreement), DOUBT_MAX))
+    doubt = np.minimum(np.hypot(DOUBT_MIN, disagreement), DOUBT_MAX)
+    return _Guess(fitted, corrected, doubt, median(stations, -1))
 
 
 def _ratio(one: Floats, other: Floats) -> Floats:

@@ -22,9 +22,9 @@ from vicinal.core.sensors.city import EARTH_RADIUS_M
 from vicinal.core.sensors.groups import shown
 from vicinal.core.timing import DAY_S, FOREVER, HOUR_S, SPAN
 from vicinal.quality.neighbours import median
+from vicinal.recording.conflicts import distinct_readings
 from vicinal.recording.folder import Recording
-from vicinal.recording.rows import read_readings
-from vicinal.results.capture import CAPTURE_MIN
+from vicinal.results.capture import CAPTURE_MIN, hour_share_max
 from vicinal.results.hour_table import HourTable
 from vicinal.schema.cells import Cells
 
@@ -93,7 +93,15 @@ class Day(NamedTuple):
     """Of the readings that came. NaN if they were too few."""
     heard: Floats
     due: Floats
-    """The readings that came, and those that should have, as shares of a whole hour's."""
+    """The readings that came, and those that should have, as shares of a whole hour's.
+
+    One reading of a slow sensor can be more than an hour's share, so only sums over many hours compare.
+    """
+    suspect: Floats | None = None
+    """The means that `mean` lacks because they are suspect, and elsewhere NaN."""
+
+    def as_read(self) -> Floats:
+        return self.mean if self.suspect is None else np.where(np.isnan(self.mean), self.suspect, self.mean)
 
 
 def recorded_days(recording: Recording) -> Iterator[Day]:
@@ -107,18 +115,18 @@ def recorded_days(recording: Recording) -> Iterator[Day]:
         )
     total, count = np.zeros((2, hours, len(city)), np.float32)
     low, high = limits_of(recording.kinds)[city.kind].T
-    for rows in read_readings(recording.readings_file, city, True, recording.kinds):
+    for rows in distinct_readings(recording.readings_file, city, recording.kinds):
         possible = (low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])
         at = (rows.time_us[possible] // 1_000_000 - first_s) // HOUR_S, rows.sensor[possible]
         np.add.at(total, at, rows.value[possible])
         np.add.at(count, at, np.float32(1))
     usual = np.nan_to_num(median(np.where(count > 0, count, np.nan), 0), nan=1)
-    expected = np.where(city.period_s > 0, HOUR_S / city.period_s.clip(1, HOUR_S), usual)
+    expected = np.where(city.period_s > 0, HOUR_S / city.period_s.clip(1), usual)
     starts_s = first_s + HOUR_S * np.arange(hours)
     within = (recording.start_s < starts_s + HOUR_S) & (starts_s < recording.end_s)
     for first in range(0, hours, HOURS):
         day = slice(first, first + HOURS)
-        heard = np.minimum(count[day] / expected, 1)
+        heard = np.minimum(count[day] / expected, hour_share_max(city.period_s))
         mean = total[day] / np.where(heard >= CAPTURE_MIN, count[day], np.nan)
         yield Day(
             int(starts_s[first]), mean, heard, np.broadcast_to(within[day, None], heard.shape).astype(float)
@@ -160,7 +168,7 @@ def fetch_days(
 
 
 class DayMaker:
-    """Puts a site's tables in a network's order. Suspect hours have no mean."""
+    """Puts a site's tables in a network's order. A suspect hour's mean is kept apart."""
 
     def __init__(self, site: Cells, network: Network) -> None:
         self._network = network
@@ -168,8 +176,8 @@ class DayMaker:
 
     def day(self, start_s: int, tables: Iterable[HourTable]) -> Day:
         # The spare column takes the sensors that have left the list.
-        arrays = np.zeros((3, HOURS, len(self._network) + 1), np.float32)
-        arrays[0] = np.nan
+        arrays = np.zeros((4, HOURS, len(self._network) + 1), np.float32)
+        arrays[[0, 3]] = np.nan
         for table in tables:
             if table.scope == "sensor" and table.kind in self._network.kinds.by_name:
                 _enter(arrays, start_s, table, self._rows_of(table.kind, table.ids))
@@ -181,9 +189,10 @@ class DayMaker:
 
 
 def _enter(arrays: Floats, day_s: int, table: HourTable, rows: Ints) -> None:
-    mean, heard, due = arrays
+    mean, heard, due, suspect = arrays
     at = np.ix_((np.array(table.starts_s) - day_s) // HOUR_S, rows)
     mean[at] = np.where(table.suspect, np.nan, table.measured)
+    suspect[at] = np.where(table.suspect, table.measured, np.nan)
     if table.heard is not None:
         heard[at] += table.heard[0]
         due[at] += table.heard[1]

@@ -48,12 +48,13 @@ class Devices:
             self._add(day)
 
     def _add(self, day: Day) -> None:
-        heard = (day.heard > 0) | ~np.isnan(day.mean)
+        read = day.as_read()
+        heard = (day.heard > 0) | ~np.isnan(read)
         last_s = day.start_s + HOUR_S * (HOURS - 1 - heard[::-1].argmax(axis=0))
         self.last_heard_s = np.where(heard.any(axis=0), last_s, self.last_heard_s)
         self._week.append(np.array([day.heard.sum(axis=0), day.due.sum(axis=0)]))
         for rows, check in self._checks:
-            check.add(day.mean[:, rows])
+            check.add(day.mean[:, rows], read[:, rows])
 
     def look_up_windows(self, client: Client, newest: pa.Table) -> None:
         """Takes the last hours heard down to their windows. `newest` has every sensor's newest average."""
@@ -102,7 +103,7 @@ class Devices:
                 "kind": network.kind_names(np.arange(len(network))),
                 "district_id": network.district,
                 "last_heard": _times(self.last_heard_s),
-                "capture": _nullable(heard / np.where(due > 0, due, np.nan)),
+                "capture": _nullable(np.minimum(heard / np.where(due > 0, due, np.nan), 1)),
                 "drifting": pa.array(drifting, mask=~drifting & (reason != "steady")),
                 "drift_reason": pa.array(reason, pa.string()),
                 "ratio": _nullable(ratio[0]),

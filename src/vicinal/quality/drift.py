@@ -44,8 +44,9 @@ class DriftCheck:
         self._step = STEP if self.neighbours.by_ratio else STEP_OF_MARGIN * kind.margin
         self._days = [np.full(len(xyz_m), np.nan)] * (WEEK + 1)
 
-    def add(self, readings: Floats) -> None:
-        apart = self.neighbours.apart(readings, self.neighbours.around(readings))
+    def add(self, sound: Floats, read: Floats) -> None:
+        """Each sensor is judged by all that it `read`, against only its neighbours' `sound` hours."""
+        apart = self.neighbours.apart(read, self.neighbours.around(sound))
         self._days = [*self._days, median(apart, 0, DAY_HOURS_MIN)][-LOOKED_AT_DAYS:]
 
     def result(self) -> Drift:

@@ -31,10 +31,16 @@ def mean(values: Floats, axis: int, least: int = 1) -> Floats:
 
 def nearest(among_m: Floats, to_m: Floats, count: int, beyond_m: float = -1) -> Ints:
     """(points, count): the nearest within `NEAR_M` that are over `beyond_m` away, and then -1."""
-    distance_m, found = KDTree(among_m).query(to_m, range(1, 2 * count + 1), distance_upper_bound=NEAR_M)
-    unfit = (distance_m <= beyond_m) | np.isinf(distance_m)
-    order = np.argsort(unfit, axis=1, kind="stable")[:, :count]
-    return np.take_along_axis(np.where(unfit, -1, found), order, axis=1)
+    tree = KDTree(among_m)
+    too_near = (
+        tree.query_ball_point(to_m, beyond_m, return_length=True) if beyond_m >= 0 else np.zeros(len(to_m))
+    )
+    chosen = np.empty((len(to_m), count), np.intp)
+    for passed in np.unique(too_near).astype(int).tolist():
+        alike, ranks = too_near == passed, range(passed + 1, passed + count + 1)
+        distance_m, found = tree.query(to_m[alike], ranks, distance_upper_bound=NEAR_M)
+        chosen[alike] = np.where(np.isinf(distance_m), -1, found)
+    return chosen
 
 
 def columns(values: Floats, places: Ints) -> Floats:

@@ -27,8 +27,12 @@ class Recorded:
 
     def days(self, count: int | None) -> Iterator[Day]:
         """The last `count`, or all."""
-        start_s = 0 if count is None else self._recording.end_s - count * DAY_S
-        return (day for day in recorded_days(self._recording) if day.start_s >= start_s)
+        days, first_s = self.days_with_past(count)
+        return (day for day in days if day.start_s >= first_s)
+
+    def days_with_past(self, count: int | None) -> tuple[Iterator[Day], float]:
+        """All its days, and the time from which on they are the last `count`."""
+        return recorded_days(self._recording), 0 if count is None else self._recording.end_s - count * DAY_S
 
     def label(self, name: str) -> dict[str, str]:
         """Each device's value in this column of the list."""
@@ -43,7 +47,7 @@ class Recorded:
 
 class Published:
     DAYS = 180
-    """How many it gives, unless it is told."""
+    """How many it gives unless it is told, and how many a corrected day rests on."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
@@ -55,9 +59,14 @@ class Published:
         self.site, self.listed = confirmed_cells(client), client.sensors()
         self.network = Network.of_site(self.site, self.listed)
 
-    def days(self, count: int | None) -> Iterator[Day]:
-        """Without the hour that is not over yet."""
-        return self._days_until(self.whole_hours_end_s, count or self.DAYS)
+    def days_with_past(self, count: int | None) -> tuple[Iterator[Day], float]:
+        """The last `count` days and those that a correction learns from first, and when the former begin.
+
+        They lack the hour that is not over yet.
+        """
+        end_s, count = self.whole_hours_end_s, count or self.DAYS
+        first_s = ((end_s - 1) // DAY_S - count + 1) * DAY_S
+        return self._days_until(end_s, count + self.DAYS - 1), first_s
 
     def _days_until(self, end_s: float, count: int) -> Iterator[Day]:
         start_s = end_s - 1 - (count - 1) * DAY_S

@@ -100,7 +100,7 @@ def import_files(
                 on_pass()
         if not writer.count:
             raise InputError("none of the readings is physically possible; check the columns and their units")
-        conflicts = find_conflicts(folder / "readings.parquet", city, writer.count)
+        conflicts = find_conflicts(folder / "readings.parquet", city)
         if (
             conflicts.readings > max(CONFLICTING_SHARE_MAX * writer.count, 2)
             or conflicts.readings == writer.count

@@ -6,6 +6,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.quantities.channels import is_leq
 from vicinal.core.sensors.traits import mean_periods_s, periods_s
 from vicinal.core.settings.layout import Layout
+from vicinal.core.timing import HOUR_S
 from vicinal.results.block import Parts, Summary
 from vicinal.results.exact import decibels, energy
 from vicinal.results.rollup import GAP_SHARE_MAX
@@ -25,6 +26,12 @@ def shares(layout: Layout, rows: Ints, observed: Floats) -> Floats:
     traits = layout.city.traits[layout.row_sensor[rows]]
     between_s = periods_s(traits) - mean_periods_s(traits)
     return np.asarray(observed * np.maximum(between_s / layout.timing.period_s, 1))
+
+
+def hour_share_max(period_s: Ints) -> Floats:
+    """The most that sensors with these stated periods rightly send in one hour, as shares of an hour's."""
+    period_s = np.maximum(period_s, 1)
+    return np.asarray(np.ceil(HOUR_S / period_s) * period_s / HOUR_S)
 
 
 def readings_alone(layout: Layout, parts: Parts) -> tuple[Ints, Floats]:

@@ -36,5 +36,5 @@ def command(
     with opened(folder, OUTAGE_S) as source:
         stations = read_references(saved(references), source.network)
         table = AirTable(source.network, stations, source.label(model) if model else {}, rules)
-        table.write(source.days(days), out)
+        table.write(*source.days_with_past(days), out)
     print(*table.summary(), f"Wrote {out}.", sep="\n")
