@@ -182,11 +182,12 @@ def test_bounds_hold_when_hygrometers_stick_or_die(failed, stuck_at):
 
 
 @pytest.mark.parametrize("stations", [1, 3])
-@pytest.mark.parametrize("factor", [0, 1000])
-def test_stations_that_fail_together_leave_the_bounds_true_and_teach_nothing(stations, factor):
+@pytest.mark.parametrize("fault", ["zero", "another unit", "stuck"])
+def test_stations_that_fail_together_leave_the_bounds_true_and_teach_nothing(stations, fault):
     town, failed, after = Town.make(12), slice(50 * 24, 54 * 24), slice(54 * 24, None)
     sound = corrected(town, stations)
-    town.readings[failed, REFERENCES] *= factor
+    read = town.readings[failed, REFERENCES]
+    read[:] = {"zero": 0, "another unit": 1000 * read, "stuck": read[0]}[fault]
     mean, low, high, _ = corrected(town, stations)
     assert held(town, low, high, (failed, AWAY)) > 0.93
     assert error(town, mean, (failed, AWAY)) < error(town, town.readings[:, CHEAP], (failed, AWAY)) / 2

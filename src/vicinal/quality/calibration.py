@@ -6,10 +6,12 @@ the errors made at each station while it was left out. No hour's answer depends 
 Arrays are (hours, sensors) or (hours, stations).
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
@@ -17,7 +19,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.days import HOURS
 from vicinal.quality.neighbours import ALL, SAME_SPOT_M, columns, mean, median, nearest
-from vicinal.quality.screens import FAILING, Screen, Trailing
+from vicinal.quality.screens import Screen, Trailing
 
 UNIT = "µg/m³"
 FLOOR = 5.0
@@ -43,6 +45,9 @@ SITE_ROOM = 0.4
 """A log ratio: room for a site unlike the stations', to be divided by the root of their number."""
 LEVEL_SHARE = 0.7
 """Of a sensor's log ratio to its neighbours, since the fit's offset does not scale with it."""
+ABSURD = math.log(10)
+STUCK_HOURS = 3
+"""A station that gives the very same value for so many hours is taken to repeat an old one."""
 DRY, DAMP = 25.0, 98.0
 """The relative humidities that a bound allows for where no hygrometer can be believed."""
 RANGE = 1.5
@@ -85,6 +90,7 @@ class Calibration:
         self._sums = np.zeros((len(stations_m), len(RIDGE) + 1, len(RIDGE) + 1))
         """Each station's weighted sums of squares, of the terms and its own values."""
         self._stations_off = Trailing()
+        self._stations_before = np.full((STUCK_HOURS - 1, len(stations_m)), np.nan)
         self._errors = deque[Floats](maxlen=BOUND_DAYS)
         self._taught_hours = deque([np.zeros(len(stations_m), int)], maxlen=BOUND_DAYS)
         self._highest = deque([0.0], maxlen=BOUND_DAYS)
@@ -123,7 +129,13 @@ class Calibration:
         sound, _, level, believed = self._teachers_screen.day(readings, humidity)
         beside = mean(columns(sound * np.exp(-level), self._paired), 2)
         paired = columns(_terms(sound, believed), self._paired)
-        return paired, self._trusted(stations.clip(0), beside)
+        return paired, self._trusted(self._unstuck(stations).clip(0), beside)
+
+    def _unstuck(self, stations: Floats) -> Floats:
+        both = np.concatenate([self._stations_before, stations])
+        self._stations_before = both[1 - STUCK_HOURS :]
+        is_stuck = np.ptp(sliding_window_view(both, STUCK_HOURS, axis=0), axis=-1) == 0
+        return np.where(is_stuck, np.nan, stations)
 
     def _count_near(self, stations: Bools) -> Ints:
         return np.asarray(np.append(stations, False)[self._near].sum(axis=1))
@@ -139,7 +151,7 @@ class Calibration:
         """The value and the ends of its bound. With no fresh station near, those of the fit alone.
 
         Stations can fail together, as through one feed, and cheap sensors can miss a kind of dust together.
-        So where the stations are further from the fit than it has been known to err, the bound holds both.
+        So where the stations are absurd beside the fit, the value is the fit's and the bound holds both.
         """
         fitted_reach, corrected_reach = self._reaches()
         teachers = self._count_near(np.sum(self._taught_hours, axis=0) >= TEACHING_HOURS_MIN)
@@ -151,10 +163,9 @@ class Calibration:
         alone = ends(guess.fitted, fitted_reach[:, None, None])
         corrected = ends(guess.corrected, corrected_reach[:, None, None] * guess.doubt)
         both = np.array([np.minimum(alone[0], corrected[0]), np.maximum(alone[1], corrected[1])])
-        shift, is_stale = _ratio(guess.corrected, guess.fitted), np.isnan(corrected[0])
-        is_unusual = (shift < fitted_reach[0]) | (shift > fitted_reach[1])
-        low, high = np.where(is_stale, alone, np.where(is_unusual, both, corrected))
-        is_absurd = (np.abs(shift) > FAILING) | (is_unusual & (guess.stations <= 0))
+        is_stale = np.isnan(corrected[0])
+        is_absurd = _is_absurd(guess.corrected, guess.fitted) | _is_absurd(guess.stations, guess.fitted)
+        low, high = np.where(is_stale, alone, np.where(is_absurd, both, corrected))
         value = np.where(is_stale | is_absurd, guess.fitted, guess.corrected)
         # A sensor's lasting difference from its neighbours may be the air's or its own. Both are covered.
         levelled = np.exp(-LEVEL_SHARE * level)
@@ -171,14 +182,10 @@ class Calibration:
         return reaches
 
     def _learn(self, paired: Floats, stations: Floats) -> None:
-        """`paired` is (hours, stations, their sensors, terms).
-
-        A station teaches nothing while it is threefold from the fit, or reads zero in air with dust.
-        """
+        """`paired` is (hours, stations, their sensors, terms). A station's absurd hours teach nothing."""
         at_stations = mean(paired, 2)
         fitted = (at_stations @ _solve(self._sums.sum(axis=0))).clip(0)
-        is_absurd = (np.abs(_ratio(stations, fitted)) > FAILING) | ((stations <= 0) & (fitted > FLOOR / 2))
-        stations = np.where(is_absurd, np.nan, stations)
+        stations = np.where(_is_absurd(stations, fitted), np.nan, stations)
         self._errors.append(self._errors_left_out(paired, at_stations, stations))
         truth = np.broadcast_to(stations[:, :, None, None], (*paired.shape[:3], 1))
         rows = np.concatenate([paired, truth], axis=-1)
@@ -213,6 +220,11 @@ def _terms(sound: Floats, humidity: Floats) -> Floats:
     """(hours, sensors, terms), in the order of `RIDGE`."""
     damp = np.nan_to_num(humidity / 50 - 1)
     return np.stack([1 + 0 * sound, sound, sound * damp, damp, (sound - KNEE).clip(0)], axis=-1)
+
+
+def _is_absurd(stations: Floats, fitted: Floats) -> Bools:
+    """Whether they read zero in air that has dust, or are further from the fit than fog can put them."""
+    return np.asarray((np.abs(_ratio(stations, fitted)) > ABSURD) | ((stations <= 0) & (fitted > FLOOR / 2)))
 
 
 def _for_any_humidity(bounded: Floats, sound: Floats, humidity: Floats, gains: Floats) -> Floats:
