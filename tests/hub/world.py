@@ -148,7 +148,7 @@ class SimulatedHub:
             Reporter(self.disk, "site", self.world.timing, bool(twins)),
             self.core.streams.by_name[MQTT],
         )
-        self.calls, self.witnessed = {}, None
+        self.calls, self.witnessed, self._has_started = {}, None, False
         """By the twin that feeds it: the feed, and the frames on their way."""
         self.mqtt, self._rounds = (
             Session(self.core, MQTT, inputs.mqtt, lambda: self.now, lambda: None),
@@ -235,6 +235,9 @@ class SimulatedHub:
                 frame = msgspec.msgpack.decode(self.calls[name][1].popleft(), type=Frame)
                 self.core.hear_twin(name, frame, self.now)
         self.session.send(world.at_once)
+        self._has_started |= self.core.is_ready(self.now)
+        if not self._has_started:
+            return
         self.mqtt.pump(self.now)
         while self.mqtt.has_unread and not self.core.deadline.is_past:
             self.mqtt.pump(self.now)

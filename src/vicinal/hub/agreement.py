@@ -1,6 +1,7 @@
 """Makes hubs give an undated message one date, though a cluster of brokers gives them different orders.
 
-Decisions only. A hub *proposes* a stretch's tick for the digests of its messages, and waits until its twins
+Decisions only. A message is known by a digest of its topic and payload, and its count among equal ones.
+A hub *proposes* a stretch's tick for the digests of its messages, and waits until its twins
 have that. By then it has all that they proposed or decided before, and it *decides*: a message takes a twin's
 date for the same digest, if that came first and no other message has taken it. Both hubs file it there.
 
@@ -99,6 +100,32 @@ def digests_of(topics: Iterable[str], payloads: Iterable[bytes]) -> Ints:
     return np.frombuffer(b"".join(hashes), "<i8")[::4].copy()
 
 
+def _counts_before(ordered: Ints) -> Ints:
+    """For each digest, how many equal ones come before it."""
+    return np.arange(len(ordered)) - ordered.searchsorted(ordered)
+
+
+def _are_in(pool: Ints, ordered: Ints) -> Bools:
+    """Which digests the `pool` has. It is in order too, and each of its own stands for only one."""
+    places = pool.searchsorted(ordered) + _counts_before(ordered)
+    return np.asarray(places < pool.searchsorted(ordered, "right"))
+
+
+def united(some: Ints, others: Ints) -> Ints:
+    """In order, each digest as often as either has it."""
+    some, others = np.sort(some), np.sort(others)
+    return np.sort(np.r_[some, others[~_are_in(some, others)]]) if len(others) else some
+
+
+def places_of(digests: Ints, ordered: Ints) -> Ints:
+    """Where each is among the `ordered` ones. Equal ones take their places in turn."""
+    order = digests.argsort(kind="stable")
+    (places := np.empty_like(order))[order] = ordered.searchsorted(digests[order]) + _counts_before(
+        digests[order]
+    )
+    return places
+
+
 def _array(data: bytes) -> Ints:
     return np.frombuffer(data, "<i8")
 
@@ -143,10 +170,12 @@ class Agreement:
             if record.is_decided or (record.tick, record.hub) not in self._offers:
                 self._offers[record.tick, record.hub] = record
         elif record.is_decided:
-            self._decided[record.tick] = record
+            former, self._decided[record.tick] = self._decided.get(record.tick), record
             for tick, data in record.dates.items():
-                before = self._filed.get(tick)
-                self._filed[tick] = _array(data) if before is None else np.union1d(before, _array(data))
+                new = _array(data)
+                if former:  # The broker has brought the stretch again.
+                    new = new[~_are_in(_array(former.dates.get(tick, b"")), new)]
+                self._filed[tick] = np.sort(np.r_[self._filed[tick], new]) if tick in self._filed else new
 
     def next_tick(self, last: Tick, number: int) -> Tick:
         sums = () if self._of_level_4 or self._ticked.keys() <= {self.hub} else tuple(self._untold)
@@ -171,7 +200,8 @@ class Agreement:
         self._filed = {tick: each for tick, each in self._filed.items() if tick >= oldest}
 
     def propose(self, tick: int, digests: Ints, whole_since: int, now: Now) -> Proposal:
-        data = (digests := np.unique(digests)).tobytes()
+        """The `digests` are in order."""
+        data = digests.tobytes()
         own = self.hub, self._source, tick, False, {tick: data}, whole_since, dict(self._known), self.skew
         return Proposal(Record(*own), digests, (tick + int(digests.sum())) % 2**64, now.awake_s)
 
@@ -236,7 +266,7 @@ class Agreement:
             self._withheld[tick] = _array(by_date.pop(NO_DATE))
             for at in np.unique(offered[dates == NO_DATE]).tolist():
                 spent = own.digests[(dates == NO_DATE) & (offered == at)]
-                self._spent[at] = np.union1d(self._spent.get(at, _NONE), spent)
+                self._spent[at] = np.sort(np.r_[self._spent.get(at, _NONE), spent])
         self.adopt(
             record := msgspec.structs.replace(own.record, is_decided=True, dates=by_date, skew=self.skew)
         )
@@ -257,7 +287,8 @@ class Agreement:
 
         # A broker brings a stretch again if it was not acknowledged.
         for tick, data in again.dates.items() if (again := self._decided.get(mine.tick)) else ():
-            give(tick, _AGAIN, np.flatnonzero(places_in(_array(data), own.digests)[1]))
+            left = np.flatnonzero(ranks > _AGAIN)
+            give(tick, _AGAIN, left[_are_in(_array(data), own.digests[left])])
         for hub in sorted(self._known):
             for date, rank, at in self._matches(own, hub, now):
                 give(date, rank, at)
@@ -278,7 +309,7 @@ class Agreement:
             heard_ticks = min(tick, mine.tick) - later.whole_since - MARGIN_TICKS
             if heard_ticks < 0 and apart > reach and hub not in own.passed:
                 continue
-            is_found = places_in(self._untaken(tick, offer), digests := own.digests[left])[1]
+            is_found = _are_in(self._untaken(tick, offer), digests := own.digests[left])
             is_sure, is_doubtful = is_found, np.zeros(len(left), bool)
             if apart and is_found.any():
                 has_rival = self._had_near(digests, tick, max(reach, apart - 1), offer.is_decided)
@@ -302,7 +333,7 @@ class Agreement:
     def _untaken(self, tick: int, offer: Record) -> Ints:
         digests = _array(offer.dates[tick])
         for taken in self._filed, self._spent:
-            digests = digests[~places_in(taken.get(tick, _NONE), digests)[1]]
+            digests = digests[~_are_in(taken.get(tick, _NONE), digests)]
         if not len(digests):
             del offer.dates[tick]
         return digests

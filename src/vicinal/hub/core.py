@@ -28,11 +28,12 @@ from vicinal.hub.log import CLAIMS, CURSORS, DATES, NEEDS, POSTS, Cursor, Entry,
 from vicinal.hub.parsing import Deadline, Input
 from vicinal.hub.posting import Posting
 from vicinal.hub.readings import Block, is_whole
+from vicinal.hub.regimes import REGIMES, Regimes
 from vicinal.hub.relay import Relay
 from vicinal.hub.retractions import Retractions
 from vicinal.hub.streams import Stream, Streams, tick_at
 from vicinal.hub.ticks import Ticks
-from vicinal.hub.twins import FIRST_SILENCE_S, FORMAT, Frame, State, Twin
+from vicinal.hub.twins import FIRST_SILENCE_S, FORMAT, Frame, Regime, State, Twin
 from vicinal.site import paths
 
 GRACE_S = 0.25
@@ -89,10 +90,13 @@ class HubCore:
         self.retractions, self._relay = Retractions(log, self.timing, now), Relay()
         self._inputs: dict[str, Input] = {}
         reached, streams = log.note("reached", dict[str, int], {}), {}
+        regimes = log.note(REGIMES, dict[str, list[Regime]], {})
         for source, settings in inputs.all_of(MqttSettings).items():
             name = heading("mqtt", source)
             self._inputs[name] = Input(name, settings, self.claims.frames, tally, notices, worker)
-            streams[name] = _stream_of(own, self._inputs[name], settings, self.timing, reached.get(name, 0))
+            streams[name] = _stream_of(
+                own, self._inputs[name], settings, self.timing, reached.get(name, 0), regimes.get(name, [])
+            )
         for source, post_settings in inputs.all_of(PostSettings).items():
             name = heading("http", source)
             self._inputs[name] = Input(name, post_settings, self.claims.frames, tally, notices, worker)
@@ -168,6 +172,7 @@ class HubCore:
                 self.holding.adopt(block)
             elif block.window == DATES:
                 self.streams.adopt_dates([block])
+        self.streams.adopt_regimes(frame.state.regimes)
         self._frames.append((name, msgspec.structs.replace(frame, blocks=[])))
         (twin := self.twins[name]).hear(frame, self.own.name, now.awake_s)
         twin.is_slow &= not twin.has_all_until(self._marks[0].head)
@@ -233,6 +238,8 @@ class HubCore:
             clock_since=self.retractions.clock_since,
             retracted=self.retractions.newest,
             inputs={name: each.digest for name, each in self._inputs.items()},
+            topics={name: each.regimes.own.topic for name, each in streams.items()},
+            regimes=self.streams.regimes(),
         )
         self._sealed, self._frames, self.unsynced = (self._frames, state), [], entry
         self.sealed_s = now.awake_s
@@ -292,6 +299,10 @@ class HubCore:
                 reasons.append(f"{name} has yet to copy this hub's readings")
             elif state.unfit and not only_copies:
                 reasons.append(f"{name} cannot take over, as {state.unfit}")
+            elif not only_copies and (unshared := self.streams.unshared(twin, now)):
+                reasons.append(
+                    f"{name} lacks topics of {', '.join(unshared)}; restart it with this inputs.toml"
+                )
             elif not (only_copies or all(twin.has_dated_since(*e) for e in self._marks[0].judged.items())):
                 reasons.append(f"{name} has not heard all of the broker's latest messages")
             elif not (only_copies or all(twin.has_dated_since(*e) for e in self._held_since().items())):
@@ -309,15 +320,28 @@ class HubCore:
         return ticks
 
     def differing_inputs(self, now: Now) -> list[str]:
-        """The twins that read their messages by other settings."""
+        """The twins that have other settings or topics."""
         states = {name: twin.current(now.awake_s) for name, twin in self.twins.items()}
         return [
-            name for name, each in states.items() if each and each.inputs and each.inputs != self.state.inputs
+            name
+            for name, each in states.items()
+            if each
+            and each.inputs
+            and (each.inputs, each.topics or self.state.topics) != (self.state.inputs, self.state.topics)
         ]
 
 
-def _stream_of(own: Identity, source: Input, settings: MqttSettings, timing: Timing, reached: int) -> Stream:
+def _stream_of(
+    own: Identity, source: Input, settings: MqttSettings, timing: Timing, reached: int, regimes: list[Regime]
+) -> Stream:
     digest = hashlib.blake2b(f"{own.site} {source.name}".encode(), digest_size=8).hexdigest()
-    topic = marks.topic_of(f"ticks-{digest}", topic_of(settings, paths.HUBS))
+    topic = marks.topic_of(f"ticks-{digest}", subscribed := topic_of(settings, paths.HUBS))
     secret, agreement = f"{own.secret} {digest}".encode(), Agreement(own.name, source.name)
-    return Stream(source, Ticks(timing, 1 + len(own.twins), reached), topic, secret, agreement)
+    return Stream(
+        source,
+        Ticks(timing, 1 + len(own.twins), reached),
+        topic,
+        secret,
+        agreement,
+        Regimes(source, subscribed, regimes),
+    )

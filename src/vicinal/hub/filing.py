@@ -82,6 +82,10 @@ class Filing:
         causes[second[causes[second] == 0]] = _CONFLICT  # The tally counts it when it is reported.
         return Filed(blocks, causes, heard.at(causes == _ACROSS))
 
+    def times_to_file(self, heard: Heard) -> Ints:
+        """A mean is filed in the last period that it covers."""
+        return self._with_means_placed(heard, np.zeros(len(heard.key), np.intp), Now(0.0, False, 0.0))
+
     def count(self, event: str, keys: Ints) -> None:
         self.tally.add(event, self.lists.name_of(keys.item(0)), len(keys))
 

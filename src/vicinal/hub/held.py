@@ -60,7 +60,7 @@ class Unread(msgspec.Struct, array_like=True, tag="unread"):
     """The setting that one of them needs. If none does, they wait for the list to be confirmed."""
 
     is_covered: bool = False
-    """Whether it has no `tick`, but a twin has dated the same messages."""
+    """Only level 4 sets this: it has no `tick`, but a twin has dated the same messages."""
     is_surplus: bool = False
     """Whether they are held only for `Outcome.surplus`."""
     posted_ms: list[int] = []
@@ -69,6 +69,8 @@ class Unread(msgspec.Struct, array_like=True, tag="unread"):
     """The message, key and time of each reading that they have given."""
     origin: str = ""
     """If they need a setting: the hub that first held them, once it has sent them to its twins."""
+    between: tuple[int, int] | None = None
+    """If it has no `tick`: those between which a twin may have dated the same messages."""
 
     def at(self, places: list[int], heard: Heard) -> "Unread":
         """Some of its messages, in order, which have now given `heard` too."""

@@ -41,10 +41,8 @@ class Fate(Enum):
 
     FILED = auto()
     """Its readings are filed in the same entry."""
-    ON_TWIN = auto()
-    """A twin has filed the same messages, and this disk has copied those readings."""
     EXPORTED = auto()
-    """It is whole in a file for the operator, and `status` names it."""
+    """It is whole in a file for the operator, and `status` names it, unless the log has its very readings."""
     HELD_ANEW = auto()
     """What it gives now is filed in the same entry, and the rest is held there under another id."""
     SPENT = auto()
@@ -75,10 +73,12 @@ class Holding:
         """The inputs that the last run lacked. They read the messages of inputs that have been renamed."""
         self.to_withhold: list[int] = []
         """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
+        self.adrift: list[tuple[int, str, tuple[int, int], int]] = []
+        """Those that a twin may have counted. Each has its source, `Unread.between` and its guessed time."""
         self.to_export: dict[int, str] = {}
         """The same for the messages that belong in unread.jsonl, each with the cause."""
         self.fates: Counter[Fate] = Counter()
-        self.on_release: Callable[[int], None] = lambda _: None
+        self.on_release: Callable[[int], object] = lambda _: None
 
     def resume(
         self, held: Iterable[tuple[int, Undated | Unread | None]], sources: list[str]
@@ -213,11 +213,11 @@ class Holding:
         """These messages are not read again until `date_unread` or `leave_undated`."""
         self._unjudged.add(number)
 
-    def leave_undated(self, number: int, item: Unread, is_covered: bool) -> None:
-        """No tick dates these messages here. If they are covered, a twin has dated its own copies."""
+    def leave_undated(self, number: int, item: Unread, between: tuple[int, int]) -> None:
+        """No tick dates these messages here, though a twin may have dated its own copies."""
         self._unjudged.discard(number)
-        if is_covered and number in self.unread:
-            self.entry.held[number] = encoded(replace(item, is_covered=True))
+        if number in self.unread:
+            self.entry.held[number] = encoded(replace(item, between=between))
 
     def date_unread(self, number: int, item: Unread, ticks: Ints) -> None:
         self._unjudged.discard(number)
@@ -287,9 +287,13 @@ class Holding:
             self._keep(self._as_read(source, item.at(places, outcome.given)))
             return
         if item.tick is not None:
-            self.file(timeless.timed(item.tick * TICK_MS), now)
-        elif len(timeless.key) and not item.is_covered:  # With its source, a twin's reading can stand for it.
-            self.to_withhold.append(self.hold(Undated.of(source.name, timeless.timed(received_ms))))
+            self.file(timeless.timed(item.tick * TICK_MS).set_apart(), now)
+        elif len(timeless.key) and not item.is_covered:
+            number, tick = (
+                self.hold(Undated.of(source.name, timeless.timed(received_ms))),
+                received_ms // TICK_MS,
+            )
+            self.adrift.append((number, source.name, item.between or (tick, tick + 1), received_ms))
         if item.need:  # A mistyped setting must not use a message up.
             for at in (
                 outcome.problems.keys() - set(given.message[is_new | is_doubtful].tolist()) - outcome.broken

@@ -14,6 +14,8 @@ KIND_BITS = 8
 """A sensor's key is a hash of its id, and then its kind's code in so many bits."""
 KEY_MAX = (1 << 63) - 1
 BLOCK_READINGS = 4096
+EQUALS_MAX = 200
+"""A sensor's equal readings in one tick count up to so many times."""
 _READING_BYTES = 16
 
 
@@ -45,6 +47,21 @@ class Heard(NamedTuple):
         """With every reading in Unix time. `messages_ms` has each message's time, or one for all."""
         base_ms = messages_ms if isinstance(messages_ms, int) else messages_ms[self.message]
         return self._replace(ms=np.where(self.dated, self.ms, self.ms + base_ms))
+
+    def set_apart(self) -> Self:
+        """Puts a millisecond between equal readings that one tick dates, so that none passes for a repeat.
+
+        Hubs that have the same readings give them the same stamps.
+        """
+        if not _repeats(np.sort(self.key)).any():
+            return self
+        order = np.lexsort((values := self.value.clip(-3e38, 3e38).astype("<f4"), self.ms, self.key))
+        begins = ~(_repeats(self.key[order]) & _repeats(self.ms[order]) & _repeats(values[order]))
+        places = np.arange(len(order))
+        (ms := self.ms.copy())[order] += np.minimum(
+            places - np.maximum.accumulate(np.where(begins, places, 0)), EQUALS_MAX - 1
+        )
+        return self._replace(ms=ms)
 
 
 class Readings(NamedTuple):

@@ -209,13 +209,13 @@ class Reporter:
             self._log.replace(job.ids, owed, settled)
         return bool(owed)
 
-    def arrivals_near(self, keys: Ints, times_ms: Ints, reach_ms: int) -> Heard:
-        """These sensors' readings that were dated by their arrival, in the windows near those times."""
+    def readings_in(self, windows: list[int], keys: Ints) -> Heard:
+        """Those of these sensors."""
         keys, found = np.unique(keys), []
-        for window in np.unique(np.r_[times_ms - reach_ms, times_ms + reach_ms] // self._window_ms).tolist():
+        for window in windows:
             # A job may settle it meanwhile, so its owed blocks are read first.
             own = Readings.joined([self._of_keys(window, keys, owed) for owed in (True, False)]).distinct()[0]
-            found.append(own.at(own.stamp & 1 == 1).heard(window * self._window_ms))
+            found.append(own.heard(window * self._window_ms))
         return Heard.joined(found)
 
     def everything_in(self, window: int) -> tuple[list[int], Readings]:

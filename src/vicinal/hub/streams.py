@@ -7,31 +7,44 @@ import math
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import compress, pairwise
+from itertools import compress, count, pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.timing import time_text
 from vicinal.gateway.inputs.bridges import Bridges
 from vicinal.gateway.inputs.marks import is_mark
 from vicinal.gateway.notices import Notices
-from vicinal.hub.agreement import NO_DATE, SKEW_S_MAX, Agreement, Proposal, digests_of, records_in
+from vicinal.hub.agreement import (
+    NO_DATE,
+    SKEW_S_MAX,
+    Agreement,
+    Proposal,
+    digests_of,
+    places_of,
+    records_in,
+    united,
+)
+from vicinal.hub.doubts import Doubt, Doubts
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import Undated, Unread
 from vicinal.hub.holding import Fate, Holding
 from vicinal.hub.log import Entry
 from vicinal.hub.parsing import Input
 from vicinal.hub.readings import Block, Heard
-from vicinal.hub.ticks import LONG_QUEUE, MARGIN_TICKS, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
-from vicinal.hub.twins import Twin
+from vicinal.hub.regimes import ABSENT_S, NOTICE_TICKS, REGIMES, Regimes, overrule
+from vicinal.hub.ticks import LONG_QUEUE, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
+from vicinal.hub.twins import Regime, Twin
+from vicinal.hub.withholding import Whereabouts
 
 STRETCH_READINGS_MAX = 4_000_000
 STRETCH_S_MAX = 15.0
 """What waits in a stretch is given up after this long, or after a period if that is longer."""
-TWIN_WAIT_S = 120.0
-"""A twin that is out of touch has this long to show that it has what this hub could not date."""
+REREAD_TICKS = 20
+"""Twins take up a new list within so many ticks of each other, and read their held messages by it."""
+UNSHARED_S = 600.0
+"""For so long after a message on a topic that the twins lack, they cannot take over."""
 DEAF_LAG_S = 1.5
 """A session that brings no ticks is taken to have read up to this long ago."""
 TICKLESS_S = 5.0
@@ -42,7 +55,6 @@ PROPOSAL_S = 0.8
 """Reports wait so long for the messages of a proposal."""
 QUEUE_MIN = 10
 """No broker's limit is lower, so a shorter queue that lacks a will has not overflowed."""
-GAPS = "times a broker may have dropped messages that no hub heard"
 OTHER_ORDER = "the hubs have had its messages in different orders, so each takes the date that it got first"
 _SPECIAL_TOPICS = "vicinal/marks/", "$vicinal/marks/", "$SYS/broker/connection/"
 
@@ -62,19 +74,9 @@ class _Pending(NamedTuple):
     item: Heard | Unread
     digests: Ints = np.empty(0, np.int64)
     """Those of its messages. Its readings name them by their places here."""
-
-
-@dataclass
-class _Doubt:
-    """Ticks whose messages this hub could not date, or did not get."""
-
-    source: str
-    start: int
-    end: int
-    until_s: float
-    loss: str = ""
-    held: list[int] = field(default_factory=list)
-    strangers: list[tuple[int, Unread]] = field(default_factory=list)
+    guess_ms: int = 0
+    connection: int = 0
+    """Both are as in `Whereabouts`."""
 
 
 @dataclass
@@ -85,14 +87,15 @@ class Stream:
     """That of its ticks."""
     secret: bytes
     agreement: Agreement
+    regimes: Regimes
     bridges: Bridges = field(default_factory=Bridges)
     undecided: list[tuple[Proposal, Stretch[_Pending]]] = field(default_factory=list)
     astray: Stretch[_Pending] | None = None
     """It gathers the messages of a delivery that `is_astray`."""
     ticked_s: float = -math.inf
     """When the last tick came, by `Now.awake_s`."""
-    own_ticked_s: float = -math.inf
-    """The same for this hub's own."""
+    hubs_ticked_s: dict[str, float] = field(default_factory=dict)
+    """The same for each hub's."""
     opened_s: float = -math.inf
     heard_s: float = -math.inf
     """The same for its connection, and for any message."""
@@ -106,8 +109,10 @@ class Stream:
     """The last connection's, until it comes. A full queue that drops its oldest messages drops that first."""
     queued: int = 0
     """How many messages this connection has brought."""
-    unticked: dict[int, int] = field(default_factory=dict)
-    """The held readings that came with no tick shortly before them, and their messages' guessed times."""
+    connection: int = 0
+    """A number that no other connection has had in this process."""
+    unshared_s: float = -math.inf
+    """When a message last came that the topic in force does not have."""
 
     def await_marks(self, publisher: str, scout: bytes, will: bytes) -> None:
         """For a session that is resumed. Both come before the publisher's first tick, if at all."""
@@ -122,6 +127,11 @@ class Stream:
 
     def is_ticking(self, now: Now) -> bool:
         return now.awake_s < self.ticked_s + 1
+
+    def position(self, now: Now) -> int:
+        """The tick of the messages that it is reading, or the present one if the broker passes on none."""
+        has_ticks = self.ticks.latest and now.awake_s < max(self.ticked_s, self.opened_s) + TICKLESS_S
+        return self.ticks.latest if has_ticks else tick_at(now.wall_s)
 
     def reached_s(self, now: Now) -> float:
         """The broker may be down, or pass on no ticks."""
@@ -148,25 +158,25 @@ def tick_at(time_s: float) -> int:
     return int(1000 * time_s // TICK_MS)
 
 
+def _digests_in(stretch: Stretch[_Pending], sort: type) -> Ints:
+    parts = [each.digests for each in stretch.items if isinstance(each.item, sort)]
+    return np.concatenate(parts) if parts else np.empty(0, np.int64)
+
+
 class Streams:
     def __init__(
         self, streams: dict[str, Stream], holding: Holding, filing: Filing, notices: Notices
     ) -> None:
         self.by_name, self._holding, self._filing, self._notices = streams, holding, filing, notices
-        self._doubts: list[_Doubt] = []
-        self.shifts_ms: dict[int, int] = {}
-        """For the held readings that were `Stream.unticked`: from their guessed times to the next tick's."""
-        holding.on_release = self._forget
+        self.doubts, self._connections = Doubts(holding, filing.tally, notices), count(1)
+        self._rival_s: dict[str, float] = {}
+        """By input, when a twin last held up the change to this hub's settings, or may have."""
+        holding.on_release = lambda number: self.doubts.whereabouts.pop(number, None)
 
     @property
     def entry(self) -> Entry:
         """The next to be committed."""
         return self._holding.entry
-
-    def _forget(self, number: int) -> None:
-        self.shifts_ms.pop(number, None)
-        for stream in self.by_name.values():
-            stream.unticked.pop(number, None)
 
     def resume(self, undated: Iterable[tuple[int, str]], now: Now) -> None:
         """Takes up the undated readings that an earlier run left in the log, each with its source."""
@@ -209,11 +219,7 @@ class Streams:
     def _take_special(self, stream: Stream, topic: str, payload: bytes, retained: bool, now: Now) -> None:
         if topic == stream.topic and not retained and (tick := Tick.verified(payload, stream.secret)):
             stream.ticked_s, before = now.awake_s, stream.ticks.current
-            if tick.hub == stream.agreement.hub:
-                stream.own_ticked_s = now.awake_s
-            while stream.unticked:
-                number, guess_ms = stream.unticked.popitem()
-                self.shifts_ms[number] = tick.number * TICK_MS - guess_ms
+            stream.hubs_ticked_s[tick.hub] = now.awake_s
             self._holding.note_tick(stream.input.name, tick.number * TICK_MS / 1000)
             if tick.publisher == stream.publisher:
                 stream.check_marks()
@@ -241,22 +247,24 @@ class Streams:
         stretch = stream.astray or stream.ticks.current
         outcome, undated = source.read(topics, payloads, received_s, retained), source.settings.undated
         topics, payloads = topics[: outcome.count], payloads[: outcome.count]
+        other = stream.regimes.other_at(stream.position(now), self._filing.lists)
+        if other and not overrule(outcome, other, topics, payloads, received_s, retained):
+            stream.unshared_s = now.awake_s
         may_be_old = (
             undated == "check" and not retained and stream.bridges.may_replay(received_s, len(topics))
         )
         is_datable = not (may_be_old or undated == "withhold" or retained)
-        timeless = self._holding.file_dated(outcome, now)
+        timeless, received_ms = self._holding.file_dated(outcome, now), round(1000 * received_s)
         if len(timeless.key) and not is_datable:
-            self._holding.withhold(timeless.timed(round(1000 * received_s)))
+            self._holding.withhold(timeless.timed(received_ms))
         elif len(timeless.key):
-            guess = timeless.timed(round(1000 * received_s))
-            number = self._holding.hold(Undated.of(source.name, guess))
+            number = self._holding.hold(Undated.of(source.name, timeless.timed(received_ms)))
             is_undated = np.bincount(timeless.message, minlength=len(topics)) > 0
             digests = digests_of(compress(topics, chosen := is_undated.tolist()), compress(payloads, chosen))
             places = (is_undated.cumsum() - 1)[timeless.message]
-            stretch.items.append(_Pending(number, timeless._replace(message=places), digests))
-            if not stream.is_ticking(now):
-                stream.unticked[number] = round(1000 * received_s)
+            stretch.items.append(
+                _Pending(number, timeless._replace(message=places), digests, received_ms, stream.connection)
+            )
             stream.waiting = min(stream.waiting[0], now.awake_s), stream.waiting[1] + len(timeless.key)
         blank = Unread(source.name, "", 0, received_s, None, retained, topics, payloads, [[]] * len(topics))
         for number, item in self._holding.hold_unread(source, blank, outcome):
@@ -278,14 +286,15 @@ class Streams:
         """Call it when a connection ends too."""
         stream = self.by_name[name]
         stream.ticks.restart(has_session)
-        stream.ticked_s, stream.opened_s = -math.inf, now.awake_s
+        stream.ticked_s, stream.opened_s, stream.connection = -math.inf, now.awake_s, next(self._connections)
         self.judge(stream, now)
 
     def judge(self, stream: Stream, now: Now) -> None:
         for stretch in stream.ticks.judged():
             self._doubt(stream, stretch, stretch.items if stretch.is_adrift else [], stretch.loss, now)
             if stretch.items and not stretch.is_adrift:
-                digests = np.concatenate([each.digests for each in stretch.items])
+                # A message may be both among the readings and among the held messages.
+                digests = united(*(_digests_in(stretch, sort) for sort in (Heard, Unread)))
                 own = stream.agreement.propose(stretch.start, digests, stretch.whole_since, now)
                 self.entry.own.append(own.record.block(now.wall_s))
                 stream.undecided.append((own, stretch))
@@ -295,17 +304,16 @@ class Streams:
     ) -> None:
         """Leaves those `items` to the twins."""
         # A hub with an empty disk knows no start. A twin that ticked before has what comes first.
-        start = stretch.start or stretch.end - SILENT_TICKS
-        doubt = _Doubt(stream.input.name, start, stretch.end, now.awake_s + TWIN_WAIT_S, loss)
-        for number, item, _ in items:
-            if isinstance(item, Heard):
-                doubt.held.append(number)
-            elif item.need:
-                self._holding.leave_undated(number, item, is_covered=False)
+        start = stretch.start or stretch.earliest or stretch.end - SILENT_TICKS
+        earliest = min(start, stretch.earliest or start)
+        doubt = Doubt(stream.input.name, start, stretch.end, now.awake_s, loss)
+        for each in items:
+            if isinstance(each.item, Heard):
+                doubt.held[each.number] = Whereabouts(earliest, stretch.end, each.guess_ms, each.connection)
             else:
-                doubt.strangers.append((number, item))
-        if doubt.held or doubt.loss or doubt.strangers:
-            self._doubts.append(doubt)
+                self._holding.leave_undated(each.number, each.item, (earliest, stretch.end))
+        if doubt.held or doubt.loss:
+            self.doubts.open.append(doubt)
 
     def adopt_dates(self, blocks: Iterable[Block]) -> None:
         for record in records_in(blocks):
@@ -315,8 +323,9 @@ class Streams:
     def _decide(self, stream: Stream, twins: Sequence[Twin], run: str, rounds: int, now: Now) -> None:
         undecided, stream.undecided, name = stream.undecided, [], stream.input.name
         for own, stretch in undecided:
-            # The twins' records of an old stretch may be gone, so its messages could not be matched.
+            # The twins' records of an old stretch may be gone, and a cluster may have given it another order.
             is_old = now.is_proved and stretch.start < tick_at(now.wall_s - SKEW_S_MAX)
+            is_old &= stream.agreement.reach(now) > 0
             is_left = is_old and any(each.covers(name, stretch.start, stretch.end) for each in twins)
             if is_left or (own.is_contested and now.awake_s > own.made_s + SKEW_S_MAX):
                 self._doubt(stream, stretch, stretch.items, "", now)
@@ -329,18 +338,21 @@ class Streams:
         record, dates = stream.agreement.decide(own, now)
         self.entry.own.append(record.block(now.wall_s))
         is_moved, parts = (dates != stretch.start).any(), list[Heard]()
-        for number, item, digests in stretch.items:
-            ticks = dates[own.digests.searchsorted(digests)] if is_moved else dates[:1].repeat(len(digests))
-            if isinstance(item, Unread):
-                self._holding.date_unread(number, item, ticks)
-                continue
-            if (is_doubtful := ticks == NO_DATE).any():
-                self._holding.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
-                item = item.at(~is_doubtful[item.message])
-            # `Filing` must tell the messages of different items apart.
-            parts.append(item.timed(ticks * TICK_MS)._replace(message=item.message + (len(parts) << 32)))
-            self._holding.release(number, Fate.FILED)
-        self._holding.file(Heard.joined(parts), now)
+        for sort in Heard, Unread:
+            digests = _digests_in(stretch, sort)
+            left = dates[places_of(digests, own.digests)] if is_moved else dates[:1].repeat(len(digests))
+            for number, item, digests, *_ in (each for each in stretch.items if isinstance(each.item, sort)):
+                ticks, left = np.split(left, [len(digests)])
+                if isinstance(item, Unread):
+                    self._holding.date_unread(number, item, ticks)
+                    continue
+                if (is_doubtful := ticks == NO_DATE).any():
+                    self._holding.withhold(item.at(is_doubtful[item.message]).timed(stretch.start * TICK_MS))
+                    item = item.at(~is_doubtful[item.message])
+                # `Filing` must tell the messages of different items apart.
+                parts.append(item.timed(ticks * TICK_MS)._replace(message=item.message + (len(parts) << 32)))
+                self._holding.release(number, Fate.FILED)
+        self._holding.file(Heard.joined(parts).set_apart(), now)
         if stream.agreement.reach(now):
             self._notices.tell("order", f"{stream.input.name}: {OTHER_ORDER}")
 
@@ -349,6 +361,7 @@ class Streams:
 
         It takes the log's run, and the `State.rounds` of the round that is ending.
         """
+        self._doubt_reread(now)
         limit_s = max(STRETCH_S_MAX, self._filing.lists.timing.period_s)
         for stream in self.by_name.values():
             (since_s, readings), own = stream.waiting, stream.ticks.current
@@ -358,38 +371,56 @@ class Streams:
                 stream.waiting = math.inf, 0
                 self.judge(stream, now)
             self._decide(stream, twins, run, rounds, now)
-        self._doubts = [each for each in self._doubts if not self._is_settled(each, twins, now)]
+            topic, skew = stream.regimes.own.topic, stream.agreement.reach(now)
+            self.doubts.review(stream.input.name, topic, skew, twins, now)
+            self._change_regime(stream, twins, now)
 
-    def _is_settled(self, doubt: _Doubt, twins: Sequence[Twin], now: Now) -> bool:
-        skew = self.by_name[doubt.source].agreement.reach(now)
-        start, end = doubt.start - skew, doubt.end + skew
-        is_covered = any(twin.covers(doubt.source, start, end) for twin in twins)
-        passed = all(twin.has_passed(end * TICK_MS / 1000 + 2 * DEAF_LAG_S, now.awake_s) for twin in twins)
-        # What it cannot date may be among the older readings that this disk has yet to copy.
-        passed &= not doubt.held or all(twin.frame and twin.frame.is_complete for twin in twins)
-        around = start - MARGIN_TICKS, end + MARGIN_TICKS
-        is_heard = any(twin.covers(doubt.source, *around) for twin in twins) if doubt.loss else is_covered
-        if not (is_heard or passed or now.awake_s > doubt.until_s):
-            return False
-        for number, item in doubt.strangers:
-            self._holding.leave_undated(number, item, is_covered)
-        if is_covered:
-            for number in doubt.held:
-                self._holding.release(number, Fate.ON_TWIN)
-        else:
-            self._holding.to_withhold += doubt.held
-        if doubt.loss:
-            self._filing.tally.counts["broker_gaps"] += 1
-            text = f"{doubt.source}, before {time_text(doubt.end * TICK_MS // 1000 + 1)}: {doubt.loss}"
-            if is_heard:
-                self._notices.tell("gap", f"a twin heard what the broker left out for this hub. {text}")
+    def _doubt_reread(self, now: Now) -> None:
+        """A twin may have dated the messages of these readings, and be about to read them again too."""
+        while self._holding.adrift:
+            number, source, (start, end), guess_ms = self._holding.adrift.pop()
+            if source in self.by_name:
+                held, tick = {number: Whereabouts(start, end, guess_ms)}, tick_at(now.wall_s)
+                self.doubts.open.append(Doubt(source, tick, tick + REREAD_TICKS, now.awake_s, held=held))
             else:
-                self._filing.tally.losses.add(GAPS, text)
-        return True
+                self._holding.to_withhold.append(number)
+
+    def adopt_regimes(self, regimes: dict[str, list[Regime]]) -> None:
+        if sum(self.by_name[name].regimes.adopt(regimes[name]) for name in regimes.keys() & self.by_name):
+            self.entry.notes[REGIMES] = self.regimes()
+
+    def regimes(self) -> dict[str, list[Regime]]:
+        return {name: each.regimes.known for name, each in self.by_name.items()}
+
+    def _change_regime(self, stream: Stream, twins: Sequence[Twin], now: Now) -> None:
+        regimes, name = stream.regimes, stream.input.name
+        if regimes.is_in_force or any(each.is_awaited(now.awake_s) for each in twins):
+            self._rival_s.pop(name, None)
+            return
+        if regimes.known and twins:
+            rivals = [each for each in twins if not each.reads_like(name, regimes.own, now.awake_s)]
+            rival_s = self._rival_s.get(name, now.awake_s)
+            for each in rivals:
+                rival_s = max(rival_s, each.heard_s, stream.hubs_ticked_s.get(each.name, -math.inf))
+            self._rival_s[name] = rival_s
+            if not now.is_proved or (rivals and now.awake_s < rival_s + ABSENT_S):
+                return
+            regimes.begin(max(tick_at(now.wall_s), stream.position(now)) + NOTICE_TICKS)
+        else:
+            regimes.begin(0)
+        self.entry.notes[REGIMES] = self.regimes()
+
+    def unshared(self, twin: Twin, now: Now) -> list[str]:
+        """The inputs that have lately brought messages on topics which this twin lacks."""
+        return [
+            name
+            for name, each in self.by_name.items()
+            if now.awake_s < each.unshared_s + UNSHARED_S and not twin.has_topic(name, each.regimes.own.topic)
+        ]
 
     def settled_until(self, name: str) -> int:
         """The tick before which nothing of this input is in doubt."""
-        doubts = (each.start for each in self._doubts if each.source == name and each.held)
+        doubts = (each.start for each in self.doubts.open if each.source == name and each.held)
         return min([self.by_name[name].dated_until, *doubts])
 
     def unfit(self, now: Now) -> str:
@@ -399,7 +430,9 @@ class Streams:
                 return f"it has not subscribed to {name}"
             if not stream.ticks.is_whole and now.awake_s < max(stream.ticked_s, stream.opened_s) + TICKLESS_S:
                 return f"it cannot date the messages of {name} yet"
-            if stream.ticked_s > stream.own_ticked_s + OWN_TICKS_S:
+            if stream.ticked_s > stream.hubs_ticked_s.get(stream.agreement.hub, -math.inf) + OWN_TICKS_S:
                 return f"its own ticks do not come back from {name}"
-        relies = any(self.by_name[each.source].is_ticking(now) for each in self._doubts)
+            if stream.regimes.known and stream.position(now) < stream.regimes.known[-1].since:
+                return f"the hubs are changing to new settings for {name}"
+        relies = any(self.by_name[each.source].is_ticking(now) for each in self.doubts.open)
         return "it relies on a twin for messages that it missed" if relies else ""

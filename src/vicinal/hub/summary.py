@@ -97,6 +97,11 @@ def _figures(
     differences = np.abs(readings.value[twice].astype(np.float64) - readings.value[twice - 1])
     # How far each sensor's sum is off if the other values under the same stamps are the true ones.
     disputed = np.bincount(run[twice], differences, len(starts))
+    if (unsure := copies & _are_ticked(readings)).any():
+        # A tick cannot tell a copy from a second reading, so the mean with those is in dispute too.
+        means = np.bincount(run, readings.value) / received
+        shifts = np.abs(readings.value[unsure] - means[run[unsure]].astype(np.float32))
+        disputed = disputed + np.bincount(run[unsure], shifts, len(starts))
     if (left_out := conflicts | copies).any():
         heard, readings = np.bincount(run[~left_out], minlength=len(starts)) > 0, readings.at(~left_out)
         received, disputed, (starts, run) = received[heard], disputed[heard], runs_of(readings.key)
@@ -106,7 +111,7 @@ def _figures(
     if (in_db := has_leq(index.kinds)[codes]).any():
         energy = np.bincount(run[in_db[run]], np.exp(values[in_db[run]] * NEPERS_PER_DB), len(keys))
         leq[in_db] = np.log(energy[in_db] / taken[in_db]) / NEPERS_PER_DB
-    ms = readings.ms
+    ms = _without_ranks(readings, starts)
     count = _periods_heard(ms, starts, run, taken, timing)
     covers, period_s = _covers(index, keys, window, ms, run, timing)
     received, count = received + count * (covers - 1), np.minimum(count * covers, size)
@@ -138,7 +143,7 @@ def _conflicts_and_copies(
 ) -> tuple[Bools, Bools]:
     """Of values under one stamp, the first counts. So does the first of equal values that are stamped close.
 
-    Those are a relay's restamped copies, or one message to which twins gave neighbouring ticks.
+    Those are a relay's restamped copies, unless the sensor is fast.
     """
     ms, equal = readings.ms, np.zeros(len(run), bool)
     gap_ms, equal[1:] = np.diff(ms, prepend=0), readings.value[1:] == readings.value[:-1]
@@ -149,9 +154,25 @@ def _conflicts_and_copies(
     if copies.any():
         (begins := ~copies)[starts] = True
         original = np.maximum.accumulate(np.where(begins, np.arange(len(run)), 0))
-        is_fast = are_fast(np.bincount(run[~copies], minlength=len(starts)), timing)
+        is_fast = are_fast(np.bincount(run[~copies | (gap_ms > COPY_MS)], minlength=len(starts)), timing)
         copies &= (ms - ms[original] <= REACH_MS) & ~is_fast[run]
     return readings.conflicts(), copies
+
+
+def _are_ticked(readings: Readings) -> Bools:
+    """Which may be dated by ticks: arrivals that lie on one, or that `Heard.set_apart` has moved off it."""
+    ms = readings.ms
+    return np.asarray((readings.stamp & 1 == 1) & ((ms % TICK_MS == 0) | (np.diff(ms, prepend=0) <= 1)))
+
+
+def _without_ranks(readings: Readings, starts: Ints) -> Ints:
+    """Their times, with those that `Heard.set_apart` has moved back on their ticks."""
+    ms = readings.ms
+    is_moved = (np.diff(ms, prepend=0) <= 1) & (readings.stamp & 1 == 1)
+    is_moved[starts] = False
+    if not is_moved.any():
+        return ms
+    return np.asarray(ms[np.maximum.accumulate(np.where(is_moved, 0, np.arange(len(ms))))])
 
 
 def _are_close(gap_ms: Ints, later_stamps: Ints) -> Bools:

@@ -22,7 +22,7 @@ from vicinal.core.timing import Timing
 TICK_MS = 250
 AGE_TICKS_MAX = 12
 """A longer stretch dates its messages only if it lies within one period."""
-SLACK_TICKS = 5
+SLACK_TICKS = 4
 """Proof that a stretch was over may come this long after the close of its period or window."""
 SILENT_TICKS = 8
 """A publisher that has given none for so long has stopped."""

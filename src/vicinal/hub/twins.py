@@ -6,6 +6,7 @@ recent windows that it lacks, and then the older ones. All the while it is sent 
 
 import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
@@ -41,6 +42,26 @@ class Copied(msgspec.Struct, frozen=True, array_like=True):
     """Whether it has the claims and the recent windows of all those."""
 
 
+class Regime(NamedTuple):
+    """The settings by which all hubs read an MQTT input's messages, from some tick on."""
+
+    serial: int
+    since: int
+    digest: str
+    topic: str
+    settings: bytes
+    """`PayloadSettings` as JSON."""
+
+    @property
+    def gist(self) -> tuple[str, str]:
+        return self.digest, self.topic
+
+    @property
+    def rank(self) -> tuple[int, int, str, str]:
+        """Of two that hubs have begun at once, the higher holds."""
+        return self.serial, self.since, *self.gist
+
+
 class State(msgspec.Struct, frozen=True):
     """A hub as of one commit."""
 
@@ -69,6 +90,9 @@ class State(msgspec.Struct, frozen=True):
     lists_number: int = 0
     moved: int = 0
     """`Lists.moved`"""
+    topics: dict[str, str] = {}
+    regimes: dict[str, list[Regime]] = {}
+    """Both are by MQTT input."""
 
 
 class Frame(msgspec.Struct, frozen=True):
@@ -198,6 +222,17 @@ class Twin:
         """Whether it heard and dated all of these ticks' messages, and this disk has the readings."""
         spans = self.frame.state.spans.get(source, ()) if self.frame and self.frame.has_recent else ()
         return any(first <= start and end <= last for first, last in spans)
+
+    def has_topic(self, source: str, topic: str) -> bool:
+        """One of format 1 does not say, and is taken to."""
+        return not self.frame or self.frame.state.topics.get(source, topic) == topic
+
+    def reads_like(self, source: str, own: Regime, awake_s: float) -> bool:
+        """Whether it is in touch, and has the same settings for this input or lacks the input."""
+        state = self.current(awake_s)
+        return bool(
+            state and state.inputs.get(source, own.digest) == own.digest and self.has_topic(source, own.topic)
+        )
 
     def has_dated_since(self, source: str, tick: int) -> bool:
         spans = self.frame.state.spans.get(source) if self.frame else None

@@ -265,8 +265,10 @@ class Upkeep:
             return
         await self._after_commit()
         while left:
-            some = {number: core.streams.shifts_ms.get(number, 0) for number in numbers[: min(left, 256)]}
-            heard = await asyncio.to_thread(never_counted, self._log, self._reporter, some)
+            some = {
+                number: core.streams.doubts.whereabouts.get(number) for number in numbers[: min(left, 256)]
+            }
+            heard = await asyncio.to_thread(never_counted, self._log, self._reporter, core.filing, some)
             if not await self._export_readings(heard, WITHHELD):
                 return
             core.tally.counts["withheld"] += len(heard.key)

@@ -1,44 +1,92 @@
 """Picks the readings that belong in uncounted.csv, out of those that a hub could not date.
 
-An old disk, or a broker that has gone back to an old save, brings messages again that were dated the first
-time. The log then has the same sensor's same value at about their place in the stream.
+A hub lets one go only if its log has that very reading: the same sensor's same value, from the same part of
+the stream. A twin has then dated it, or this hub did before the broker brought it again.
 """
 
-from collections import defaultdict
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
+from vicinal.core.arrays import Bools, Ints
+from vicinal.hub.filing import Filing
 from vicinal.hub.held import Undated, decoded
 from vicinal.hub.log import Log
 from vicinal.hub.readings import Heard
 from vicinal.hub.reporting import Reporter
-from vicinal.hub.ticks import TICK_MS
+from vicinal.hub.ticks import MARGIN_TICKS, TICK_MS
 
-REACH_MS = 2 * TICK_MS
+ENDS_MS = 30_000
+"""A long part of the stream is searched only this far from its ends. Between those, the hub heard nothing."""
 
 
-def never_counted(log: Log, reporter: Reporter, shifts_ms: Mapping[int, int]) -> Heard:
-    """Takes the numbers of held readings, each with its `Streams.shifts_ms` or zero. It blocks.
+class Whereabouts(NamedTuple):
+    """Where in the stream some held messages lay."""
 
-    A filed reading stands for only one of them, so a steady sensor's others are still named.
-    """
-    items = {number: decoded(log.one_held(number)) for number in shifts_ms}
-    held = {number: each for number, each in items.items() if isinstance(each, Undated)}
-    parts = [each.heard() for each in held.values()]
-    heard, lengths = Heard.joined(parts), np.array([len(each.key) for each in parts], np.intp)
-    places_ms = heard.ms + np.array([shifts_ms[number] for number in held], np.int64).repeat(lengths)
-    doubted = np.flatnonzero(np.array([bool(each.source) for each in held.values()], bool).repeat(lengths))
-    filed = reporter.arrivals_near(heard.key[doubted], places_ms[doubted], REACH_MS)
-    times_ms = defaultdict[tuple[int, float], list[int]](list)
-    for key, value, ms in zip(filed.key.tolist(), filed.value.tolist(), filed.ms.tolist(), strict=True):
-        times_ms[key, value].append(ms)
-    is_lost = np.ones(len(heard.key), bool)
+    start: int
+    end: int
+    """The ticks between which any hub would date them."""
+    guess_ms: int = 0
+    """The time that they are held under. If it is zero, that time widens the search."""
+    connection: int = 0
+    """A connection brings each message once. Zero stands for one that brought only these."""
+
+
+def never_counted(
+    log: Log, reporter: Reporter, filing: Filing, numbers: Mapping[int, Whereabouts | None]
+) -> Heard:
+    """Takes the ids of held readings. Those with no whereabouts are not looked for. It blocks."""
+    lost, sought, lows, highs, connections = [], [], [], [], []
+    for number, place in numbers.items():
+        if not isinstance(item := decoded(log.one_held(number)), Undated):
+            continue
+        if not place:
+            lost.append(item.heard())
+            continue
+        sought.append(heard := item.heard())
+        low, high = _times_of(heard, place)
+        lows.append(filing.times_to_file(heard._replace(ms=low)))
+        highs.append(np.maximum(filing.times_to_file(heard._replace(ms=high)), lows[-1]))
+        connections.append(np.full(len(low), place.connection or -number))
+    if sought:
+        heard, (low, high) = Heard.joined(sought), map(np.concatenate, (lows, highs))
+        filed = reporter.readings_in(_windows_of(low, high, 1000 * filing.lists.timing.window_s), heard.key)
+        lost.append(heard.at(~_are_among(heard, low, high, np.concatenate(connections), filed)))
+    return Heard.joined(lost)
+
+
+def _times_of(heard: Heard, place: Whereabouts) -> tuple[Ints, Ints]:
+    """The first and the last time that each reading may have been given."""
+    low, high = (place.start - MARGIN_TICKS) * TICK_MS, (place.end + MARGIN_TICKS) * TICK_MS - 1
+    if place.guess_ms:
+        return heard.ms - place.guess_ms + low, heard.ms - place.guess_ms + high
+    margin_ms = MARGIN_TICKS * TICK_MS
+    return np.minimum(heard.ms - margin_ms, low), np.maximum(heard.ms + margin_ms, high)
+
+
+def _windows_of(low: Ints, high: Ints, window_ms: int) -> list[int]:
+    firsts, lasts = np.r_[low, np.maximum(high - ENDS_MS, low)], np.r_[np.minimum(low + ENDS_MS, high), high]
+    ranges = set(zip((firsts // window_ms).tolist(), (lasts // window_ms).tolist(), strict=True))
+    return sorted({window for first, last in ranges for window in range(first, last + 1)})
+
+
+def _are_among(heard: Heard, low: Ints, high: Ints, connections: Ints, filed: Heard) -> Bools:
+    """A filed reading stands for only one of a connection's, so a steady sensor's others are still named."""
     with np.errstate(over="ignore"):
-        values = heard.value.astype(np.float32)
-    for at in doubted[np.isin(heard.key[doubted], filed.key)].tolist():
-        own = times_ms[heard.key.item(at), values.item(at)]
-        if near := [ms for ms in own if abs(ms - places_ms[at]) <= REACH_MS]:
-            own.remove(near[0])
-            is_lost[at] = False
-    return heard.at(is_lost)
+        values = np.r_[filed.value, heard.value, heard.value].astype(np.float32) + np.float32(0)
+    keys, times = np.r_[filed.key, heard.key, heard.key], np.r_[filed.ms, low, high]
+    # In one order of sensor, value and time, the filed readings between a reading's bounds are its matches.
+    roles = np.repeat([1, 0, 2], [len(filed.key), len(low), len(high)])
+    order = np.lexsort((roles, times, values, keys))
+    (filed_before := np.empty(len(order), np.int64))[order] = np.cumsum(roles[order] == 1)
+    firsts, ends = filed_before[len(filed.key) :].reshape(2, -1)
+    is_found, connection, free = np.zeros(len(low), bool), None, 0
+    turns = np.lexsort((firsts, ends, connections))
+    for at, own, first, end in zip(
+        *(each.tolist() for each in (turns, connections[turns], firsts[turns], ends[turns])), strict=True
+    ):
+        connection, free = own, max(free, first) if own == connection else first
+        if free < end:
+            is_found[at], free = True, free + 1
+    return is_found
