@@ -2,6 +2,7 @@
 
 import configparser
 import os
+import secrets
 import stat
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -24,6 +25,8 @@ REST_S = 1.0
 """After a failure, calls fail at once for this long, so that those in a queue do not each wait in turn."""
 SHARED_MODES = 0o775
 """The permissions that a store's folder passes on to those within it."""
+ONE_PART_BYTES = 5_000_000
+"""S3 takes no smaller part but the last, so Arrow sends nothing of such an object until it is closed."""
 
 
 class RetryPolicy(NamedTuple):
@@ -59,12 +62,8 @@ class ObjectStore:
         return False
 
     def put(self, name: str, data: bytes, headers: dict[str, str] | None = None) -> None:
-        """A bucket serves the object with these HTTP `headers`."""
-        with (
-            self._explained(name, Refused) as path,
-            self._files.open_output_stream(path, compression=None, metadata=headers) as file,
-        ):
-            file.write(data)
+        """A failure leaves the old object or the new one. A bucket serves it with these HTTP `headers`."""
+        raise NotImplementedError
 
     def get(self, name: str, start: int = 0, size: int | None = None) -> bytes:
         """Up to `size` bytes from `start`, by default all."""
@@ -184,6 +183,28 @@ class Bucket(ObjectStore):
         except FileNotFoundError:
             keys = None
         return self._client_for(keys)
+
+    def put(self, name: str, data: bytes, headers: dict[str, str] | None = None) -> None:
+        """Arrow cannot abort an upload: after a part has failed, it completes the object with the others.
+
+        So an object of several parts is uploaded as a draft, which the store then copies in one step.
+        """
+        with self._explained(name, Refused) as path:
+            if len(data) <= ONE_PART_BYTES:
+                self._upload(path, data, headers)
+                return
+            folder, _, base = path.rpartition("/")
+            draft = f"{folder}/.{base}.{secrets.token_hex(4)}.draft"
+            try:
+                self._upload(draft, data, headers)
+                self._files.copy_file(draft, path)
+            finally:
+                with suppress(OSError):
+                    self._files.delete_file(draft)
+
+    def _upload(self, path: str, data: bytes, headers: dict[str, str] | None) -> None:
+        with self._files.open_output_stream(path, compression=None, metadata=headers) as file:
+            file.write(data)
 
     def _tried(self, read: Callable[[], T]) -> T:
         """The client learns how far its clock is from the store's only by being refused for that.
