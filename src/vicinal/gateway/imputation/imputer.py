@@ -6,6 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
+from vicinal.gateway.imputation.bursts import Bursts
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
 from vicinal.gateway.imputation.energy import NEPERS_PER_DB, fill_energies
@@ -33,6 +34,11 @@ SHARED = 0.7
 """The share of a gateway's sensors that must lack a reading for the gap to be a shared one."""
 SHARED_SCORED = 3
 """So many sensors' errors count from a gap that all share, since they are much the same."""
+SCORED_MAX = 60
+"""So many errors count from one hold-out, so that no one window sets a calibration."""
+TREND = 2.0
+"""A window has a trend if that moves its readings by this many times their noise, in standard deviations."""
+TREND_ERRORS_MIN = 30
 LEAP_SCALES = 3.0
 """A sensor whose range in a window is over this many times what its scale allows has left its usual state."""
 
@@ -65,6 +71,13 @@ def shared_gaps(series: Floats) -> Bools:
     return np.asarray(missing.sum(axis=0) >= max(SHARED * len(missing), 2))
 
 
+def has_trend(series: Floats) -> bool:
+    """Whether the sensors rise or fall together through the window, as when smoke arrives."""
+    steps = np.diff(series)
+    steps = steps[steps == steps]
+    return bool((steps.sum() * series.shape[1]) ** 2 / 12 > TREND**2 * len(steps) * (steps @ steps) / 2)
+
+
 class Imputer:
     """Fills in the missing readings of one kind. `learn` must come first.
 
@@ -78,13 +91,18 @@ class Imputer:
         self.calibration, self.leq_calibration = Calibration(), Calibration()
         self.shared_calibrations = Calibration(), Calibration()
         """The same two for gaps that most siblings share, and so cannot fill."""
+        self._trend_calibrations = Calibration(), Calibration()
+        """The same two for windows with a trend. The model claims too much error in those, and that must not
+        narrow the bounds of calm ones."""
         self._model: Model
+        self._bursts = Bursts()
         self._conditioner: Conditioner | None = None
 
     def learn(self, history: Floats) -> None:
         span = CONTEXT + self._readings
         self._model = learn(history, self._distance_m, span, self._prior, self._scale_min)
         self._conditioner = Conditioner(self._model) if span <= SPAN_CONDITIONED_MAX else None
+        self._bursts = Bursts.among(history) if self._kind.has_leq else Bursts()
 
     def impute(self, series: Floats, suspect: Bools, rejected: Ints | None = None) -> Imputed:
         """`rejected` counts each sensor's readings that are missing because they were out of range."""
@@ -95,15 +113,21 @@ class Imputer:
         floor = leq_floor = self._model.least_factor[raw.rows]
         if (shared := (wanted[raw.rows] & shared_gaps(series)).any(axis=1)).any():
             floor, leq_floor = (np.maximum(floor, shared * each.factor) for each in self.shared_calibrations)
-        factors = np.maximum(self.calibration.factor, floor)
+        plain, leq = self.calibration, self.leq_calibration
+        if len(self._trend_calibrations[0].errors) >= TREND_ERRORS_MIN and has_trend(series):
+            plain, leq = self._trend_calibrations
+        factors = np.maximum(plain.factor, floor)
         covariance = raw.covariance * factors * factors[:, None]
         missed, leq_sds = wanted[raw.rows].sum(axis=1), raw.leq_sds
         least = self._model.unexplained[raw.rows] * missed / (self._readings * (self._readings - missed))
         np.fill_diagonal(covariance, np.maximum(covariance.diagonal(), least))
         if self._kind.has_leq:
-            factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
+            factor = leq.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
             leq_sds = leq_sds * np.maximum(factor, leq_floor)
             leq_sds = np.maximum(leq_sds, np.maximum(np.sqrt(least), raw.least_leq_sds))
+        if self._bursts.share:
+            of_averages, of_leqs = self._bursts.sds(series[raw.rows], missed, self._readings)
+            covariance, leq_sds = covariance + np.diag(of_averages**2), np.hypot(leq_sds, of_leqs)
         if rejected is not None and rejected[raw.rows].any():
             # Those that got through are a biased sample, and all such sensors are biased the same way.
             count = rejected[raw.rows]
@@ -131,9 +155,12 @@ class Imputer:
         heard = truth == truth
         counts = heard.sum(axis=1)
         means = np.where(heard, truth, 0).sum(axis=1) / counts
-        plain, leq, scored = self.calibration, self.leq_calibration, slice(None)
+        (plain, leq), most = (self.calibration, self.leq_calibration), SCORED_MAX
         if gaps.ndim == 1:
-            (plain, leq), scored = self.shared_calibrations, slice(0, None, -(-len(means) // SHARED_SCORED))
+            (plain, leq), most = self.shared_calibrations, SHARED_SCORED
+        elif has_trend(series):
+            plain, leq = self._trend_calibrations
+        scored = slice(0, None, -(-len(means) // most))
         plain.add(((means - raw.means) / np.sqrt(raw.covariance.diagonal()))[scored])
         if self._kind.has_leq:
             leqs = np.log(np.where(heard, np.exp(truth * NEPERS_PER_DB), 0).sum(axis=1) / counts)
