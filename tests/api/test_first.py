@@ -99,6 +99,20 @@ def test_a_sensor_a_spot_and_a_verdict_as_first_published_are_not_changed_by_a_l
     assert known() == before
 
 
+def test_an_open_alert_names_the_same_suspects_on_a_node_that_first_reads_a_revision(town, monkeypatch):
+    monkeypatch.setattr("tests.outages.grid.RULES", (Rule("smoke", "pm25", 11, average_s=10, duration_s=10),))
+    town.publish(6, faulty=["s211"])
+    town.publish(2, silent=["g21", "g22"])
+    before = [town.rig.get(path, "n1") for path in ("/v1/alerts", "/v1/alerts/verdicts")]
+    assert before[0]["open"]
+    town.deliver_late(W + 7, faulty=["s221"])
+    after = [town.rig.get(path, "n2") for path in ("/v1/alerts", "/v1/alerts/verdicts")]
+    assert [each["latest"] for each in after[0]["open"]] == [each["latest"] for each in before[0]["open"]]
+    assert [each.get("suspects") for each in after[1]["verdicts"]] == [
+        each.get("suspects") for each in before[1]["verdicts"]
+    ]
+
+
 def test_a_window_that_was_filled_in_has_the_alerts_that_were_open_through_it(town, monkeypatch):
     monkeypatch.setattr("tests.outages.grid.RULES", (Rule("smoke", "pm25", 11, average_s=10, duration_s=30),))
     town.publish(8)

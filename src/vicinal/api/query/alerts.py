@@ -128,10 +128,7 @@ class AlertReader:
                 if not live:
                     return None
                 entry, state = live[-1]
-        head = Head(cell, entry.summary, state, chain or [state])
-        then = first.suspects(head.summary, self._catalog.index(cell, head.summary.configuration))
-        self._verdicts[head] = self._judged(cell, dataclasses.replace(head.summary, suspects=then), state)
-        return head
+        return Head(cell, entry.summary, state, chain or [state])
 
     async def _live_before(self, cell: str, end: int, on_time: bool) -> list[tuple[Entry, State]]:
         """Some live blocks before that window, oldest first, with the last checkpoint if that is in reach.
@@ -153,9 +150,14 @@ class AlertReader:
         return found
 
     def verdicts(self, head: Head) -> Verdicts | None:
-        """A block's verdicts, or None if it was published without alerts."""
+        """A block's verdicts, or None if it was published without alerts.
+
+        They name the suspects that they were judged with, whichever revision of the block this node has read.
+        """
         if head.state is not None and head not in self._verdicts:
-            self._verdicts[head] = self._judged(head.cell, head.summary, head.state)
+            then = first.suspects(head.summary, self._catalog.index(head.cell, head.summary.configuration))
+            summary = dataclasses.replace(head.summary, suspects=then)
+            self._verdicts[head] = self._judged(head.cell, summary, head.state)
         return self._verdicts.get(head)
 
     def _judged(self, cell: str, summary: Summary, state: State) -> Verdicts:
