@@ -14,6 +14,7 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
+from vicinal.replication.interfaces import KeepsAll
 from vicinal.replication.messages import AskSerials
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery.anti_entropy import AntiEntropy
@@ -393,6 +394,25 @@ def test_nor_are_they_to_a_replica_whose_old_copy_remembers_its_peers_former_dis
             host.boot()
             await asyncio.sleep(20)
             assert all(each.replica.voting.caught_up and not each.replica.losses.take() for each in hosts)
+
+    play(story)
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_replicas_whose_every_window_has_expired_have_lost_nothing(monkeypatch, has_expired):
+    async def story(world, *hosts):
+        await asyncio.sleep(20)
+        end, shown = hosts[0].replica.state.newest_window + 1, hosts[0].replica.losses.shown
+        world.on_commit, world.settings, world.marks = lambda _: None, {"end_window": end}, {"shown": shown}
+        monkeypatch.setattr(KeepsAll, "first_kept", lambda _: end if has_expired else 0)
+        for host in hosts:
+            host.crash()
+            host.platter = Platter()
+        for host in hosts:
+            host.boot()
+        await asyncio.sleep(20)
+        assert any(host.replica.losses.take() for host in hosts) != has_expired
+        assert all(host.replica.losses.started_blank != has_expired for host in hosts)
 
     play(story)
 

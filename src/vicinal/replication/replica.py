@@ -112,7 +112,7 @@ class Replica:
             config, services.intake, clock, state, peers, proposer, background, self.able, gatherer, builder
         )
         self.tokens = StopTokens(config, clock, state, peers, voting, random)
-        self.losses = LossFinder(config, clock, voting, services.marks)
+        self.losses = LossFinder(config, clock, voting, services.marks, services.retention)
         self.claim = FloorClaim(config, services, clock, peers, voting, self.losses)
         self.repair = anti_entropy.AntiEntropy(
             config, state, peers, voting, scheduler.give_way, self.tokens, self.claim.until_met

@@ -9,7 +9,7 @@ import math
 
 from vicinal.aio import monotonic_s
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import DiskMarks, ReplicaConfig
+from vicinal.replication.interfaces import DiskMarks, KeepsAll, ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.store import FOREVER
@@ -19,9 +19,14 @@ class LossFinder:
     """A replica is *blank* if it started on an empty or restored disk, and has not caught up since."""
 
     def __init__(
-        self, config: ReplicaConfig, clock: AgreedClock, voting: VotingFloor, marks: DiskMarks
+        self,
+        config: ReplicaConfig,
+        clock: AgreedClock,
+        voting: VotingFloor,
+        marks: DiskMarks,
+        retention: KeepsAll,
     ) -> None:
-        self.marks = marks
+        self.marks, self._retention = marks, retention
         self._config, self._clock, self._voting = config, clock, voting
         self.started_blank = self._is_whole = False
         self._oldest = FOREVER
@@ -63,7 +68,8 @@ class LossFinder:
             and newest_window + 1 < config.end_window
             and not self.marks.is_mended
         )
-        self.started_blank = newest_window < 0 or restored or self.marks.blank_s is not None
+        is_blank = newest_window < 0 or restored or self.marks.blank_s is not None
+        self.started_blank = is_blank and not self._has_expired(config.end_window - 1)
         if self.started_blank:
             self._blanks[config.node] = monotonic_s(), self.marks.blank_s or math.inf
 
@@ -109,7 +115,8 @@ class LossFinder:
         boot, window = self.shown.get(peer, (heartbeat.boot, -1))
         # If it had caught up before this boot, then this disk is an old copy, and so is what it remembers.
         unseen = boot != heartbeat.boot and heartbeat.caught_up_for_s <= monotonic_s() - self._started_s
-        if unseen and heartbeat.loaded_window < window and not self._is_retracted(window):
+        is_gone = self._is_retracted(window) or self._has_expired(window)
+        if unseen and heartbeat.loaded_window < window and not is_gone:
             self._gone_back.add(peer)
         self.shown[peer] = heartbeat.boot, heartbeat.published_window
         if 2 * len(self._gone_back) > len(self._config.replicas):
@@ -125,7 +132,7 @@ class LossFinder:
         return (
             window > max(self._acknowledged, self._held[self._config.node])
             and max(acknowledged_s, self._config.timing.close_s(window)) < started_s < math.inf
-            and not self._is_retracted(window)
+            and not (self._is_retracted(window) or self._has_expired(window))
         )
 
     def _note_time(self) -> None:
@@ -139,6 +146,10 @@ class LossFinder:
 
     def _is_retracted(self, window: int) -> bool:
         return bool(self._clock.timeline.void_serials(window, self._config.cell))
+
+    def _has_expired(self, window: int) -> bool:
+        """Whether retention deletes it, so that a disk without it has lost nothing."""
+        return window < self._retention.first_kept()
 
     def lacks_history(self) -> bool:
         """Whether it is blank, and its peers had published before it started, or have yet to say."""
