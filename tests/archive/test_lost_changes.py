@@ -134,6 +134,21 @@ def test_no_new_change_is_made_while_the_archive_shows_a_lost_one(site):
     site.settle(0).run(check())
 
 
+def test_a_change_that_has_been_sent_is_not_said_to_be_awaited_while_the_node_looks_again(site, monkeypatch):
+    """`apply` would take that for a node that is held up, and not wait for its floor."""
+
+    async def take_values(*given):
+        said.append(site.archiving.awaits_change())
+        await plain(*given)
+
+    archive_and_restore(site, lambda site: site.change(lateness_days=2), loses_folder=False)
+    assert site.archiving.awaits_change()
+    said, plain = [], TakeUp.take_values
+    monkeypatch.setattr(TakeUp, "take_values", take_values)
+    site.apply(site.first)
+    assert site.settle().archiving.awaits_change() is False and said and True not in said
+
+
 def test_a_mute_does_not_give_up_a_change_that_only_the_archive_shows(site, monkeypatch):
     async def call_all(*_):
         now_s = site.now_s

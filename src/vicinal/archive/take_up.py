@@ -59,6 +59,8 @@ class TakeUp:
         self._looks_again, self._loaded_window = False, self._state.newest_window
         self._rebuilt_before, self._configurations = replica.services.rebuilt_before(), len(made_s())
         """What the last look began with."""
+        self._is_rechecking = False
+        """Whether a look is under way that began with a newer chain, and so may clear the forks."""
         self.forks: dict[int, Forked] = {}
         """The spans that it can neither take up nor replace."""
         replica.proposer.held_before = self.held_before
@@ -110,7 +112,7 @@ class TakeUp:
         if (now_s := self._now_s()) is None:
             return
         if self._is_outdated():
-            self._unseen_before = FOREVER
+            self._unseen_before, self._is_rechecking = FOREVER, True
         self._rebuilt_before = self._replica.services.rebuilt_before()
         self._configurations = len(self._made_s())
         window_at, marks = self._timing.window_at, self._replica.services.marks
@@ -129,6 +131,8 @@ class TakeUp:
         except VicinalError:
             self._failed = True
             raise
+        finally:
+            self._is_rechecking = False
         self._unseen_before, self._looks_again = 0, False
 
     async def take_values(self, jobs: TakeUpJobs, span: int) -> None:
@@ -143,9 +147,9 @@ class TakeUp:
             self.forks[span] = fork
 
     def awaits_change(self) -> bool | None:
-        """Whether the archive shows that the site lacks a change. None while a lost disk has yet to look."""
+        """Whether the archive shows that the site lacks a change. None while it has yet to look."""
         if self._spans_of(Awaited) and not self._is_outdated():
-            return True
+            return None if self._is_rechecking else True
         return None if self._may_lack_change() and not self._failed else False
 
     def awaits_store(self) -> bool:
