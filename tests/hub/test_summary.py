@@ -143,3 +143,17 @@ def test_a_mean_fills_the_periods_that_it_covers_and_must_be_of_one_that_has_end
     assert found == {0: (4, 4, 15, True), 1: (2, 2, 7, False)} and len(losses) == 1
     found, _ = results_of(Timing(2, 2), [4], [10], Traits(4, ReadingType.MEAN_END).packed())
     assert found == {1: (1, 1, 10, True)}
+
+
+@pytest.mark.parametrize("values", [(80, 20), (20, 80)])
+def test_two_values_of_a_long_mean_are_not_exact(values):
+    found, _ = results_of(Timing(2, 2), [4, 4], values, Traits(4, ReadingType.MEAN_END).packed())
+    assert found == {1: (2, 1, 20, False)}
+
+
+@pytest.mark.parametrize("phase_s", [0.1, 1, 1.9])
+@pytest.mark.parametrize("lost", [None, 0, 1, 2, 3, 4])
+def test_a_listed_period_that_does_not_divide_the_window_shows_any_lost_reading(phase_s, lost):
+    stamps_s = [phase_s + 4 * turn for turn in range(5) if turn != lost]
+    found, _ = results_of(Timing(10, 10), stamps_s, range(len(stamps_s)), Traits(4).packed())
+    assert [found[0][3], found[1][3]] == [lost not in (0, 1, 2), lost not in (3, 4)]

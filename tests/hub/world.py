@@ -97,9 +97,10 @@ class Nodes:
 class SimulatedUplink:
     def __init__(self, world):
         self.world, self.resends, self.retractions, self.confirmed = world, set(), set(), (0, -math.inf)
+        self.is_cut = False
 
     async def deliver(self, job, is_live):
-        if not self.world.nodes.is_up:
+        if self.is_cut or not self.world.nodes.is_up:
             return Delivered(set(job.reports))
         for group, body in job.reports.items():
             self.world.nodes.take(body, job.index.groups[group].roster, self.world.now_s)
@@ -118,6 +119,7 @@ class SimulatedHub:
         self.tally, self.notices, self.awake_s = Tally(), Notices(name), 0.0
         self.loop, self.uplink, self.folder = SteppedLoop(self), SimulatedUplink(world), world.folder / name
         self.folder.mkdir()
+        self.clock = "", 0.0
         self.does_chores = True
         """A test that does the chores itself turns this off."""
         self.cut_from = set()
@@ -126,7 +128,7 @@ class SimulatedHub:
 
     @property
     def now(self):
-        return Now(self.world.now_s + self.ahead_s, self.is_proved, self.awake_s)
+        return Now(self.world.now_s + self.ahead_s, self.is_proved, self.awake_s, self.clock)
 
     @property
     def uncounted(self):

@@ -86,6 +86,13 @@ class Filing:
         """A mean is filed in the last period that it covers."""
         return self._with_means_placed(heard, np.zeros(len(heard.key), np.intp), Now(0.0, False, 0.0))
 
+    def are_unfinished(self, heard: Heard, came_s: float) -> Bools:
+        """Which are means whose periods had not ended by that time."""
+        causes = np.zeros(len(heard.key), np.intp)
+        if len(self.lists.mean_keys):
+            self._with_means_placed(heard, causes, Now(came_s, True, 0.0))
+        return np.asarray(causes == _UNFINISHED)
+
     def count(self, event: str, keys: Ints) -> None:
         self.tally.add(event, self.lists.name_of(keys.item(0)), len(keys))
 

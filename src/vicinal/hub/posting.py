@@ -18,6 +18,7 @@ from vicinal.hub.readings import Heard
 from vicinal.hub.twins import SILENCE_S, Twin
 
 NO_CLOCK = "it has no time, and the hub's clock is not confirmed yet; send it again"
+MAY_BE_RUNNING = "its mean's period may not have ended, and the hub's clock is not confirmed; send it again"
 PAUSED = "it has no time, and waited while the hub was paused; send it again"
 UNWITNESSED = "it has no time, and neither the other hubs nor the nodes confirm its key; send it again"
 OLD_LIST = "it names a device or kind that the hub's list lacks, and no node confirms that; send it again"
@@ -91,6 +92,13 @@ class Posting:
         if others := set() if self.is_list_confirmed else outcome.strangers | barren:
             _refuse([posts[at].reply for at in sorted(others)], OLD_LIST)
             heard = heard.at(~np.isin(heard.message, list(others)))
+        if (
+            not now.is_proved
+            and (is_early := self._filing.are_unfinished(heard, now.wall_s) & heard.dated).any()
+        ):
+            early = set(heard.message[is_early].tolist())
+            _refuse([posts[at].reply for at in sorted(early)], MAY_BE_RUNNING)
+            heard, others = heard.at(~np.isin(heard.message, list(early))), others | early
         times_ms = np.zeros(len(posts), np.int64)
         timeless = np.unique(heard.message[~heard.dated]).tolist()
         if source.settings.undated == "withhold":

@@ -6,7 +6,7 @@ Decisions only. All that must be on disk before a message is acknowledged goes i
 import math
 import sys
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import compress, count, pairwise
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ from vicinal.hub.agreement import (
     united,
 )
 from vicinal.hub.doubts import Doubt, Doubts
+from vicinal.hub.early import EarlyReadings
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import Undated, Unread
 from vicinal.hub.holding import Fate, Holding
@@ -171,6 +172,7 @@ class Streams:
         self.doubts, self._connections = Doubts(holding, filing.tally, notices), count(1)
         self._rival_s: dict[str, float] = {}
         """By input, when a twin last held up the change to this hub's settings, or may have."""
+        self.early = EarlyReadings(holding, filing)
         holding.on_release = lambda number: self.doubts.whereabouts.pop(number, None)
 
     @property
@@ -220,6 +222,7 @@ class Streams:
         if topic == stream.topic and not retained and (tick := Tick.verified(payload, stream.secret)):
             stream.ticked_s, before = now.awake_s, stream.ticks.current
             stream.hubs_ticked_s[tick.hub] = now.awake_s
+            self.early.hear(stream.input.name, tick, now)
             self._holding.note_tick(stream.input.name, tick.number * TICK_MS / 1000)
             if tick.publisher == stream.publisher:
                 stream.check_marks()
@@ -254,7 +257,9 @@ class Streams:
             undated == "check" and not retained and stream.bridges.may_replay(received_s, len(topics))
         )
         is_datable = not (may_be_old or undated == "withhold" or retained)
-        timeless, received_ms = self._holding.file_dated(outcome, now), round(1000 * received_s)
+        timely = self.early.sift(source.name, outcome.heard, stream.ticks.latest, stream.is_ticking(now), now)
+        timeless = self._holding.file_dated(replace(outcome, heard=timely), now)
+        received_ms = round(1000 * received_s)
         if len(timeless.key) and not is_datable:
             self._holding.withhold(timeless.timed(received_ms))
         elif len(timeless.key):
@@ -362,6 +367,7 @@ class Streams:
         It takes the log's run, and the `State.rounds` of the round that is ending.
         """
         self._doubt_reread(now)
+        self.early.review(now)
         limit_s = max(STRETCH_S_MAX, self._filing.lists.timing.period_s)
         for stream in self.by_name.values():
             (since_s, readings), own = stream.waiting, stream.ticks.current

@@ -54,7 +54,7 @@ class ReadingBuffer:
         self._numbers = np.arange(len(self.names))
         self.arrivals = Arrivals(len(self.names), timing, roster.traits)
         self.means = MeanSensors(roster, timing)
-        self.cadences = Cadences(len(self.names), timing)
+        self.cadences = Cadences(len(self.names), timing, roster.traits)
         pairs = zip(roster.sensors, roster.kinds, strict=True)
         self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]
         self.full_rows = {name: row for row, name in enumerate(self.full_names)}

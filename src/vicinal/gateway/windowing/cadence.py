@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from vicinal.core.arrays import Bools
+from vicinal.core.sensors.traits import Traits
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet
 
@@ -67,8 +68,14 @@ class Around(NamedTuple):
 class Cadences:
     """Remembers which sensors are fast, since a window with only its first readings does not show that."""
 
-    def __init__(self, sensors: int, timing: Timing) -> None:
+    def __init__(self, sensors: int, timing: Timing, traits: Sequence[int] = ()) -> None:
         self.fast: dict[int, Cadence] = {}
+        self._listed = {
+            row: Cadence(1000 * each.period_s, 1000 * each.period_s, HOLE_GAPS * 1000 * each.period_s)
+            for row, each in enumerate(map(Traits.unpacked, traits))
+            if 0 < each.period_s < timing.period_s and not each.reading_type
+        }
+        """Those that the list states. They hold before any has been learned, and beside that."""
         self._newest = np.zeros(sensors, np.int64)
         """The newest window in which each sensor had a reading in every period."""
         self._gaps: dict[int, dict[int, list[int]]] = {}
@@ -89,13 +96,14 @@ class Cadences:
                 continue
             earlier, before = self._stamps(around.earlier, row, -2), self._stamps(around.before, row, -1)
             self._learn(row, around.window, [earlier, before, stamps])
-            if cadence := self.fast.get(row):
+            if cadences := [each[row] for each in (self.fast, self._listed) if row in each]:
                 after, known = self._stamps(around.after, row, 1), around.sheet.beyond.get(row, (None, None))
                 beyond = before[-1] if before else known[0], after[0] if after else known[1]
                 around.sheet.beyond[row] = beyond
-                if covered[row] and self._fast_lacks(cadence, stamps, *beyond, recent):
-                    due = self._window_ms / cadence.usual_ms if cadence.most_ms < math.inf else 0
-                    lacking[row] = max(round(due) - len(stamps), 1)
+                for cadence in cadences:
+                    if covered[row] and self._fast_lacks(cadence, stamps, *beyond, recent):
+                        due = self._window_ms / cadence.usual_ms if cadence.most_ms < math.inf else 0
+                        lacking[row] = max(round(due) - len(stamps), 1)
             elif covered[row] and self._ticks_lack(around, row, before, stamps):
                 lacking[row] = 1
         return lacking
@@ -104,7 +112,7 @@ class Cadences:
         """Whether a fast sensor's last reading of the window is still to come."""
         return any(
             (stamps := self._stamps(sheet, row, 0)) and stamps[-1] + cadence.usual_ms < self._window_ms
-            for row, cadence in self.fast.items()
+            for row, cadence in (self._listed | self.fast).items()
         )
 
     def _irregular(self, around: Around) -> set[int]:
@@ -118,7 +126,7 @@ class Cadences:
             for sheet in filter(None, (around.earlier, around.before, around.sheet))
             for row in sheet.extra
         )
-        return {*np.flatnonzero(early & late).tolist(), *self.fast, *crowded}
+        return {*np.flatnonzero(early & late).tolist(), *self.fast, *self._listed, *crowded}
 
     def _stamps(self, sheet: Sheet | None, row: int, windows: int) -> list[int]:
         stamps = [stamp for stamp, _ in sheet.readings(row)] if sheet else []
