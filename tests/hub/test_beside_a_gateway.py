@@ -28,7 +28,7 @@ class Sent(NamedTuple):
 
 
 def story_of(timing, chance):
-    """Devices' traits, what arrives, each window's true readings, and the devices with a gap or a conflict."""
+    """Devices' traits, what arrives, each window's true readings, and the devices with any fault."""
     window_s, period_s = timing.window_s, timing.period_s
     choices = [Traits(0), Traits(period_s), *(Traits(each) for each in (1, 2, 4) if each < period_s)]
     choices += [

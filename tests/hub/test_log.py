@@ -4,8 +4,11 @@ import math
 import os
 import random
 import resource
+import shutil
 import signal
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import numpy as np
@@ -135,6 +138,41 @@ def test_a_log_that_could_not_be_opened_on_a_full_disk_opens_as_soon_as_there_is
         signal.signal(signal.SIGXFSZ, handler)
     Log(tmp_path / NAME, "site").close()
     assert "locked" not in str(kept.value)
+
+
+FAILING_SYNCS = """
+import os, subprocess, sys, time
+from pathlib import Path
+from vicinal.hub.log import Entry, Log
+from vicinal.hub.readings import Block
+log = Log(Path(sys.argv[1]), "site")
+log.commit(Entry([Block(5, b"confirmed")]))
+tracer = subprocess.Popen(["strace", "-e", "inject=fsync,fdatasync:error=EIO", "-p", str(os.getpid())])
+with open(sys.argv[1] + ".probe", "w") as probe:
+    try:
+        while tracer.poll() is None:
+            os.fsync(probe)
+            time.sleep(0.01)
+        sys.exit("cannot trace")
+    except OSError:
+        pass
+try:
+    log.commit(Entry([Block(6, b"refused")]))
+except OSError:
+    log.close()
+    print("refused")
+"""
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_a_commit_whose_sync_failed_is_not_in_the_log_when_that_is_opened_again(tmp_path):
+    command = [sys.executable, "-c", FAILING_SYNCS, tmp_path / NAME]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    if done.stderr.endswith("cannot trace\n"):
+        pytest.skip("strace may not attach here")
+    assert done.stdout == "refused\n"
+    with closing(Log(tmp_path / NAME, "site")) as log:
+        assert log.owed_windows() == [5]
 
 
 def test_a_log_of_format_1_opens_whole_and_its_damage_still_shows(tmp_path):

@@ -176,7 +176,7 @@ def test_a_hub_with_no_list_waits_for_one_and_knows_its_twin_until_that_is_revok
 def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_a_restarted_node_gives_only_its_keys(
     world, tmp_path
 ):
-    tier, hub, _ = world
+    tier, hub, twin = world
     batches, stored_after = [], []
 
     def note(nodes):
@@ -207,8 +207,10 @@ def test_a_hub_is_no_sign_of_a_lost_disk_until_it_has_reported_and_a_restarted_n
 
     now_ms = round(1000 * time.time())
     assert hub.run(witness({2**64 - 1: now_ms, 3: now_ms - 10**6}))
-    # A hub that has called may have decided on a key with no witness, if it does not know of the asker.
-    assert [hub.run(witness({9: now_ms}, unmet=[each])) for each in ("h1", "h9")] == [None, {9: now_ms}]
+    assert until(twin.post) and hub.run(witness({9: now_ms}, unmet=["h2"])) == {9: now_ms}
+    # A twin that does not know of the asker decides on keys with no witness.
+    twin.nodes._file = msgspec.structs.replace(twin.nodes._file, hubs=twin.nodes._file.hubs[1:])
+    assert until(twin.post) and hub.run(witness({9: now_ms}, unmet=["h2"])) is None
     keys = tier.site.data_dir("n1") / witnessed_keys.NAME
     old = keys.read_bytes()
     assert hub.run(witness({5: now_ms})) == {5: now_ms}

@@ -330,3 +330,21 @@ def test_a_hub_gets_what_its_twin_copied_from_one_that_is_cut_off_from_it(hubs):
     last.post(message("d0", time=START_S + 3, pm25=90), [])
     world.run(6)
     assert results(world) == {1: (50, True)}
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_when_the_log_fails_a_post_gets_503_only_if_sending_it_again_counts_it_once(is_saved):
+    world, answers = world_of(), {name: [] for name in ("undated", "dated", "sealed")}
+    hub, world.hubs["h2"].is_paused = world.hubs["h1"], True
+    hub.post(message("d0", pm25=5), answers["undated"])
+    hub.post(message("d1", pm25=5, time=world.now_s), answers["dated"])
+    world.run(STEP_S)
+    hub.post(message("d2", pm25=5), answers["sealed"])
+    hub.core.seal(hub.now)
+    hub.core.posting.answer_saved(is_saved)
+    hub.core.posting.refuse_all("the disk fails")
+    assert [[each[0] for each in own] for own in answers.values()] == [
+        [202],
+        [503],
+        [202 if is_saved else 503],
+    ]

@@ -171,10 +171,17 @@ class Database:
 
     @contextmanager
     def writing(self) -> Iterator[None]:
-        """A transaction, which is synced at its end."""
-        with self._explained(), self._connection:
-            self._connection.execute("BEGIN")
-            yield
+        """A transaction, which is synced at its end. If that fails, no later opening finds it."""
+        with self._explained():
+            try:
+                with self._connection:
+                    self._connection.execute("BEGIN")
+                    yield
+            except sqlite3.OperationalError:
+                # After a failed sync it is whole in SQLite's write-ahead file. An idle write takes its place.
+                with suppress(OSError):
+                    self.all(f"PRAGMA user_version = {self.one('PRAGMA user_version')}")
+                raise
 
     def all(self, query: str, *values: object) -> list[Row]:
         with self._explained():

@@ -45,7 +45,8 @@ class EarlyReadings:
         """Holds those that were too early at the last `tick` before them, and returns the others."""
         then = Now(tick * TICK_MS / 1000, True, now.awake_s)
         is_early = self._filing.are_unfinished(heard, then.wall_s)
-        if is_ticking:  # Otherwise the tick may be hours old, and a whole queue would be held.
+        # An old tick would hold a whole queue, and an unproved clock may just have been set.
+        if is_ticking and now.is_proved:
             is_early |= heard.ms >= 1000 * self._filing.lists.timing.start_s(self._filing.allowed(then).stop)
         if not (is_early := is_early & heard.dated).any():
             return heard

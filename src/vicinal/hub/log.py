@@ -8,7 +8,7 @@ is copying misses none.
 import secrets
 import shutil
 from collections.abc import Iterable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
@@ -156,10 +156,12 @@ class Log:
     def check_next(self) -> None:
         """Checks the next few blocks, in a ring, so that damage is found while a twin still has a copy."""
         with self._db.lock:
-            rows = self._rows("blocks", f"id > ? ORDER BY id LIMIT {ROWS_AT_ONCE}", self._checked_id)
-            if not all(map(self._db.is_indexed, rows)):
-                raise self._db.damaged("an index lacks a block")
-            self._checked_id = rows[-1][0] if len(rows) == ROWS_AT_ONCE else 0
+            after, self._checked_id = self._checked_id, self._checked_id + ROWS_AT_ONCE
+            with suppress(OSError):  # A sector that cannot be read stops the hub only once it needs that.
+                rows = self._rows("blocks", f"id > ? ORDER BY id LIMIT {ROWS_AT_ONCE}", after)
+                if not all(map(self._db.is_indexed, rows)):
+                    raise self._db.damaged("an index lacks a block")
+                self._checked_id = rows[-1][0] if len(rows) == ROWS_AT_ONCE else 0
 
     def note(self, name: str, kind: type[T], default: T) -> T:
         if not (rows := self._db.all("SELECT * FROM notes WHERE name = ?", name)):
@@ -184,16 +186,17 @@ class Log:
 
     def commit(self, entry: Entry) -> int:
         """Syncs it, and returns the log's newest serial."""
-        serial = self.head.serial + bool(entry.own or entry.copied)
-        with self._db.writing():
-            self._insert([*entry.own, *entry.copied], True, (serial, serial), is_loose=True)
-            self._db.delete("held", list(entry.held))
-            self._db.insert("held", [each for each in entry.held.items() if each[1]])
-            self._write_notes(entry.notes | {"serial": serial})
-            if "floor" in entry.notes:
-                self._set_floor(entry.notes["floor"], serial)
-            self.hidden = entry.notes.get(HIDDEN, self.hidden)
-        self.head = self.head._replace(serial=serial)
+        with self._db.lock:
+            serial = self.head.serial + bool(entry.own or entry.copied)
+            with self._db.writing():
+                self._insert([*entry.own, *entry.copied], True, (serial, serial), is_loose=True)
+                self._db.delete("held", list(entry.held))
+                self._db.insert("held", [each for each in entry.held.items() if each[1]])
+                self._write_notes(entry.notes | {"serial": serial})
+                if "floor" in entry.notes:
+                    self._set_floor(entry.notes["floor"], serial)
+                self.hidden = entry.notes.get(HIDDEN, self.hidden)
+            self.head = self.head._replace(serial=serial)
         return serial
 
     def held(self, after: int) -> dict[int, bytes]:

@@ -132,8 +132,9 @@ class Nodes:
             proof=index.proof,
         )
         encoded, acknowledged = msgspec.Raw(msgspec.msgpack.encode(batch)), list(self._acknowledged.values())
+        twins = frozenset(each.name for each in self._file.twins)
         delivery = Delivery(
-            encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported, self.watermark
+            encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported, self.watermark, twins
         )
         receipt = await self._ask(node, delivery, Receipt)
         if len(receipt.outcomes) != len(batch.reports):

@@ -52,6 +52,8 @@ class _Round:
 
     answers: list[tuple[Reply, int, Sequence[str]]] = field(default_factory=list)
     proposed: list[Post] = field(default_factory=list)
+    unrepeatable: set[Reply] = field(default_factory=set)
+    """Of the answers, those to posts that would count again if they were sent again."""
     commit: Cursor = field(default_factory=Cursor)
     until_s: float = 0.0
 
@@ -119,6 +121,8 @@ class Posting:
                 continue
             if counts[at] or at in surplus:
                 self._open.answers.append((post.reply, counts[at], problems.get(at, ())))
+                if times_ms[at] and not post.tag:
+                    self._open.unrepeatable.add(post.reply)
             else:
                 _answer(post.reply, 0, problems.get(at, ()))
 
@@ -216,6 +220,15 @@ class Posting:
     @property
     def queued(self) -> int:
         return len(self.waiting) + len(self.unwitnessed)
+
+    def answer_saved(self, is_sealed_saved: bool) -> None:
+        """Call it before `refuse_all`. What the log has will count, so one disk must do for these posts."""
+        saved = [*self._unconfirmed, self._sealed] if is_sealed_saved else self._unconfirmed
+        for each in () if self.is_shut_out else saved:
+            for answer in [own for own in each.answers if own[0] in each.unrepeatable]:
+                self._filing.tally.counts["posts_on_one_disk"] += 1
+                _answer(*answer)
+            each.answers = [own for own in each.answers if own[0] not in each.unrepeatable]
 
     def refuse_all(self, problem: str) -> None:
         queued, self.unwitnessed = _Round(proposed=self.waiting + self.unwitnessed), []

@@ -224,10 +224,13 @@ class Hub:
                 self.running.mirror.follow(self._file)
             await self.running.run(self._host)
         finally:
-            if self.running:
-                self.running.core.posting.refuse_all("the hub cannot save it now; send it again")
-            self.running = None
-            await asyncio.shield(asyncio.to_thread(own_log.close))
+            running, self.running = self.running, None
+            try:
+                await asyncio.shield(asyncio.to_thread(own_log.close))  # It waits for a commit under way.
+            finally:
+                if running:
+                    running.core.posting.answer_saved(own_log.head != running.core.state.head)
+                    running.core.posting.refuse_all("the hub cannot save it now; send it again")
 
     def take(self, post: Post, waited_s: float, unseen_s: float) -> None:
         if (why := self._closure()) or not self.running:

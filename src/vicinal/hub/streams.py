@@ -257,7 +257,9 @@ class Streams:
             undated == "check" and not retained and stream.bridges.may_replay(received_s, len(topics))
         )
         is_datable = not (may_be_old or undated == "withhold" or retained)
-        timely = self.early.sift(source.name, outcome.heard, stream.ticks.latest, stream.is_ticking(now), now)
+        timely, tick = outcome.heard, stream.ticks.latest
+        if not stream.astray:  # The ticks that follow those may be older than they are.
+            timely = self.early.sift(source.name, timely, tick, stream.is_ticking(now), now)
         timeless = self._holding.file_dated(replace(outcome, heard=timely), now)
         received_ms = round(1000 * received_s)
         if len(timeless.key) and not is_datable:

@@ -110,7 +110,8 @@ class Delivery(msgspec.Struct, frozen=True, array_like=True, tag="reports"):
     is_new: bool = False
     """Whether it has never had a report stored."""
     watermark: Watermark = Watermark()
-    """Nodes and hubs of 0.4.0.dev3 skip it."""
+    twins: frozenset[str] = frozenset()
+    """The hubs that it knows of. Nodes and hubs of 0.4.0.dev3 skip these two."""
 
 
 HubRequest = AskIndex | AskChunk | AskWitness | Delivery

@@ -43,6 +43,11 @@ class HubIngest(Ingest):
         return HubWatermarks()
 
     @cached_property
+    def _twins_s(self) -> dict[tuple[str, frozenset[str]], float]:
+        """When each hub was last heard with each set of twins."""
+        return {}
+
+    @cached_property
     def _post_keys(self) -> WitnessedKeys:
         return WitnessedKeys(self._member.node.data_dir, monotonic_s() - self._member.node.booted_s)
 
@@ -56,7 +61,7 @@ class HubIngest(Ingest):
             reply(HTTPStatus.BAD_REQUEST, f"not a hub's request: {error}".encode())
             return
         if isinstance(request, AskWitness):
-            self._background.attempt(self._witness(request, reply))
+            self._background.attempt(self._witness(hub, request, reply))
         elif isinstance(request, Delivery):
             self._hear(hub, request)
             super().take(gateway, bytes(request.batch), reply, waited_s)
@@ -77,7 +82,7 @@ class HubIngest(Ingest):
         return statuses
 
     def _hear(self, hub: str, delivery: Delivery) -> None:
-        at_s = monotonic_s()
+        at_s = self._twins_s[hub, delivery.twins.intersection(self._access.hubs)] = monotonic_s()
         if not self._hubs:
             self._background.attempt(asyncio.to_thread(self._post_keys.begin, delivery.is_new))
         if all(at_s - heard_s > AWAY_S for heard_s, *_ in self._hubs.values()):
@@ -100,10 +105,10 @@ class HubIngest(Ingest):
         own = (cell.gateways for cell in cells if self._forwarder.node in cell.replicas)
         return [name for names in own for name in names if is_group(name)]
 
-    async def _witness(self, request: AskWitness, reply: Reply) -> None:
-        heard_s = (self._hubs[name][0] for name in request.unmet if name in self._hubs)
-        if max(heard_s, default=-math.inf) > monotonic_s() - MEMORY_S:
-            reply(HTTPStatus.SERVICE_UNAVAILABLE, b"a hub that it has never met may have taken these keys")
+    async def _witness(self, hub: str, request: AskWitness, reply: Reply) -> None:
+        recent = (known for known, at_s in self._twins_s.items() if at_s > monotonic_s() - MEMORY_S)
+        if any(other in request.unmet and hub not in twins for other, twins in recent):
+            reply(HTTPStatus.SERVICE_UNAVAILABLE, b"a hub that does not know of it may have taken these keys")
             return
         try:
             firsts = await asyncio.to_thread(self._post_keys.first_of, request.proposals_ms, request.apart_s)
