@@ -6,6 +6,7 @@ import subprocess
 import time
 import urllib.request
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -20,6 +21,8 @@ from vicinal.node.messages.cluster import News
 from vicinal.replication.acceptance import VOID_MAX, Step, TimeView, entry_for, step_of
 from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.schema.text import time_s
+from vicinal.site import floors
+from vicinal.site.pool import Pool
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.testing.chaos import fault_shim
@@ -65,6 +68,24 @@ def test_an_overflow_is_refused_and_the_time_can_still_be_accepted():
     with pytest.raises(InputError, match="overflow"):
         entry_for(views, TIMING, range(TIMING.window_at(NOW_S), FOREVER))
     assert entry_for(views, TIMING, range(TIMING.window_at(NOW_S + DAY_S), FOREVER)).retracted is None
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="floors and retractions share 31 bits")
+def test_four_hours_from_before_a_restore_can_be_retracted():
+    first, count = TIMING.window_at(NOW_S) - 1440, 1440
+    assert entry_for(
+        [view(0, weight=count * floors.SERIAL_GAP)], TIMING, range(first, first + count)
+    ).retracted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="floors and retractions share 31 bits")
+def test_a_retraction_after_a_restore_leaves_room_for_the_next_restores_floor():
+    first, count = TIMING.window_at(NOW_S) - 600, 600
+    entry = entry_for([view(0, weight=count * floors.SERIAL_GAP)], TIMING, range(first, first + count))
+    newest = SimpleNamespace(time=entry, pool=Pool())
+    assert floors.may_raise(
+        SimpleNamespace(level=floors.LEVEL, configurations=[newest], newest=newest), "cell"
+    )
 
 
 @pytest.mark.parametrize(

@@ -16,11 +16,11 @@ def run(work):
         return runner.run(work)
 
 
-async def boot(folder, *outages, asked=0):
+async def boot(folder, *outages, asked=0, seconds=3):
     """Runs a node's part for a few seconds, and returns what a gateway that then comes is told."""
     resends = Resends(folder, lambda: outages)
     task = asyncio.create_task(resends.run())
-    await asyncio.sleep(3)
+    await asyncio.sleep(seconds)
     task.cancel()
     return [resends.next_for("g") for _ in range(asked)]
 
@@ -38,6 +38,12 @@ def test_orders_outlast_restarts_and_take_turns_without_covering_the_time_betwee
     run(boot(tmp_path, (100.0, 200.0), (110.0, 210.0)))
     run(boot(tmp_path, (900.0, 950.0)))
     assert run(boot(tmp_path, asked=4)) == [(900, 950), (100, 210)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order is saved only once a second")
+def test_an_order_outlasts_a_crash_just_after_it_was_first_given(tmp_path):
+    assert run(boot(tmp_path, (100.0, 200.0), asked=1, seconds=0.5)) == [(100, 200)]
+    assert run(boot(tmp_path, asked=1)) == [(100, 200)]
 
 
 def test_no_outage_is_forgotten_among_many_or_through_damage(tmp_path):

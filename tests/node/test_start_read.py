@@ -167,6 +167,21 @@ def test_an_edit_is_refused_while_a_registrar_is_away_but_a_mute_and_a_rule_are_
     play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mute needs only a majority")
+def test_no_node_runs_without_a_confirmed_mute_after_one_lost_disk(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop("n3")
+        await mute(site)
+        await site.lose("empty", "n2")
+        await site.stop("n1")
+        await site.start("n2", "n3", wait_s=20)
+        assert 1 not in site.acting().values()
+
+    play(story)
+
+
 def test_an_edit_that_misses_a_registrar_fails_and_is_a_problem_until_that_has_it(play):
     async def story(site):
         await site.start()

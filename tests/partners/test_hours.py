@@ -139,3 +139,18 @@ def test_an_export_has_past_roles_though_todays_list_states_none(tmp_path):
         choice = Choice(("sensor",), Selection(), traits=True)
         tables = Export(rig.client(), 10 * W, 10 * W + 10, choice).tables()
         assert {role for table in tables for role in table["role"].to_pylist()} == {"evidence", "member"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a district's hour is made of its windows")
+def test_a_district_whose_members_all_give_hourly_means_has_their_hours(tmp_path):
+    text = "sensor_id,gateway_id,district_id,kind,lat,lon,reading_period_s,reading_type\n"
+    text += "".join(f"{name},g,d,pm25,50.00{at},4,3600,mean_end\n" for at, name in enumerate("ab"))
+    with pytest.MonkeyPatch.context() as patch:
+        line = Pipeline(tmp_path, patch, TIMING, text)
+        line.give(("a", "pm25", DAY + HOUR_S, 10), ("b", "pm25", DAY + HOUR_S, 20))
+    with Rig(tmp_path / "site", city=read_list(tmp_path, text).city, timing=TIMING) as rig:
+        values = [Value(w, 1, b"", *each) for w, each in line.blocks.items() if w < (DAY + DAY_S) // 60]
+        rig.run(rig.commit(rig.cell, values, rig.names))
+        query = f"history?from={DAY}&to={DAY + HOUR_S}&step=hour&stat=avg"
+        means = [rig.get(f"/v1/{who}/{query}")["results"][0]["mean"] for who in ("sensors/a", "districts/d")]
+    assert means == [10, 15]

@@ -453,7 +453,7 @@ def judge(path: Path) -> int:
     print(
         *judged.figures, f"{kinds['fault']} faults, {kinds['applied']} edits; tracebacks in {logs}", sep="\n"
     )
-    print(verdict := judged.verdict())
+    print(verdict := f"FAILED: no fault excuses the tracebacks in {logs}" if logs else judged.verdict())
     return int(verdict != "PASSED")
 
 
