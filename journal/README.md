@@ -71,6 +71,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [When a broker's queue is read, and whether it lost anything](broker-queues.md)
 - [Inputs are declared, and doubt waits](declared-inputs.md)
 - [Hubs: twins that hold one set of readings](hubs.md)
+- [A hub drops nothing that it has confirmed, and no input stops it](hub-holding.md)
 - [Files are counted, or refused by name](reading-files.md)
 - [`import` searches a whole file for hints](import-hints.md)
 - [A site from an asset register](onboarding.md)

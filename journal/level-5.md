@@ -8,3 +8,6 @@
 | A node's `provenance`: when its disk was emptied, and which peers it has heard sound | 1 | Written at any level. Earlier releases ignore the file, and the last field of `Standing` |
 | A hub's `Delivery` has a [watermark](hub-watermarks.md) | A new last field, which 0.4.0.dev3 skips | It is sent and used at once. Nodes wait for an old hub's groups as they do for gateways |
 | A hub's late reports, and `load`'s for groups, have `parts` | Report format 6, as gateways' | They are sent at once, since nodes have read them since level 3 |
+| A hub's [held messages](hub-holding.md) have `given` and `origin` | New last fields. Those of 0.4.0.dev3 open with neither | Written at once, in the log of format 2 |
+| Blocks of messages that need a setting, and `State.is_shut_out`, `lists_number` and `moved` | Twins' format 2 | A twin of format 1 is sent no such block, and skips the fields |
+| A hub's `unread.jsonl` and `former-devices`, and the log's notes `sources`, `sure time` and `given up` | New | Written at any level |

@@ -49,8 +49,8 @@ _VALUE = rb'(?<=[:,\[\s"=\0])(?:(?P<iso>%b|%b)|%b)(?=[,}\]\s"&]|\Z)(?!"\s*:)' % 
 
 
 def subject_of(topic: str, payload: bytes) -> bytes:
-    """What a template is matched against."""
-    return b"%b\0%b" % (topic.encode(), payload)
+    """What a template is matched against. A message that is far too large for any is not copied."""
+    return b"%b\0%b" % (topic.encode(), payload) if len(payload) <= 2 * BYTES_MAX else b""
 
 
 @dataclass
