@@ -71,6 +71,8 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [When a broker's queue is read, and whether it lost anything](broker-queues.md)
 - [Inputs are declared, and doubt waits](declared-inputs.md)
 - [Hubs: twins that hold one set of readings](hubs.md)
+- [The link to the broker](broker-link.md)
+- [Undated messages: proof in place of guesses](undated-messages.md)
 - [A hub drops nothing that it has confirmed, and no input stops it](hub-holding.md)
 - [Files are counted, or refused by name](reading-files.md)
 - [`import` searches a whole file for hints](import-hints.md)

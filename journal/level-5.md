@@ -11,3 +11,6 @@
 | A hub's [held messages](hub-holding.md) have `given` and `origin` | New last fields. Those of 0.4.0.dev3 open with neither | Written at once, in the log of format 2 |
 | Blocks of messages that need a setting, and `State.is_shut_out`, `lists_number` and `moved` | Twins' format 2 | A twin of format 1 is sent no such block, and skips the fields |
 | A hub's `unread.jsonl` and `former-devices`, and the log's notes `sources`, `sure time` and `given up` | New | Written at any level |
+| A tick may end in checksums, and its publisher's name has `/2-` | Ticks' form 2 | Checksums are sent only while every twin that ticks has such a name. Other ticks are as in 0.4.0.dev3 |
+| `State.topics` and `State.regimes`, the log's note `regimes`, and `Unread.between` | Twins' format 2, and a new last field | Written at once. A twin of format 1 skips them, and reads by its own settings |
+| A tick's equal readings have stamps 1 ms apart | None: they are more readings in the same blocks | A twin of format 1 copies them, and judges them by its own rule |

@@ -59,8 +59,8 @@ Refusing every first reading after an emptied window was rejected: sensors that 
 Seven test cases fail without the fix, and a real gateway that was upgraded from 0.3.3 did as the table says. A window of 50 single
 datagrams a second on whole seconds takes 15.7 ms, for 14. A late reading in a window's last 0.1 s is refused if the next window has left the disk.
 
-**Still open,** and now in the manual: the last row, since a fast sensor may truly read one value twice in 0.1 s. From the code, so is a copy across the
-boundary at which a gateway's list changes.
+**Still open,** and now in the manual: the last row, since a fast sensor may truly read one value twice in 0.1 s. A copy across the
+boundary at which a gateway's list changes was mended later, in 048a9c3e.
 
 ## Second reading of 217ba4c and dc80c0e
 

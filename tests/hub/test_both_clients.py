@@ -212,6 +212,32 @@ def test_a_queue_that_overflows_on_a_live_connection_is_named_though_marks_are_f
 
 
 @needs_mosquitto
+def test_a_message_counts_whatever_properties_it_has(tmp_path, client):
+    async def story(mosquitto):
+        async with client(mosquitto.port) as tally:
+            await subscribed(mosquitto, tally)
+            command = [
+                "mosquitto_pub",
+                "-V",
+                "5",
+                "-q",
+                "1",
+                "-h",
+                "127.0.0.1",
+                "-p",
+                str(mosquitto.port),
+                "-t",
+                "city/a",
+            ]
+            properties = ["-D", "publish", "user-property", "site", "\ufeff" + 200 * "x"]
+            subprocess.run([*command, *properties, "-m", json.dumps(dated(1)[0])], check=True)
+            await until(lambda: tally.counts["readings"])
+
+    with Mosquitto(tmp_path) as mosquitto:
+        uvloop.run(story(mosquitto))
+
+
+@needs_mosquitto
 def test_a_renewed_password_needs_no_restart(tmp_path, client):
     subprocess.run(["mosquitto_passwd", "-c", "-b", tmp_path / "passwords", "pole", "new"], check=True)
     (path := tmp_path / "password").write_text("old")

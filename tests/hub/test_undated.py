@@ -2,13 +2,14 @@
 
 import random
 from collections import Counter
+from itertools import product
 
 import mqtt5
 import pytest
 
 from tests.hub.world import DEVICES, START_S, STEP_S, fail, lists_of, message, roster, world_of
 from vicinal.core.timing import Timing
-from vicinal.gateway.inputs.settings import Field, Inputs, MqttSettings
+from vicinal.gateway.inputs.settings import Field, Inputs, MqttSettings, MqttSource
 from vicinal.hub.ticks import Tick
 
 
@@ -140,6 +141,30 @@ def test_each_message_counts_once_while_hubs_are_restarted_with_new_settings(cha
         is_new.append(found != (None, value))
     assert {each[0] for each in world.nodes.results.values()} == {1} and not world.losses()
     assert is_new[-12:] == [True] * 12
+
+
+@pytest.mark.parametrize("order", [("h1", "h2"), ("h2", "h1")])
+def test_each_message_counts_once_while_its_input_is_renamed_and_given_a_new_scale(order):
+    world = world_of(inputs=inputs(ignore=("at",)))
+    fleet, source = Fleet(world), MqttSource(url="mqtt://broker/air/#", format="json", **CHANGES["scale"])
+    for name in order:
+        fleet.run(9)
+        restart(world.hubs[name], fleet.run, Inputs(sources={"air": source}))
+    fleet.run(9)
+    fleet.finish()
+    assert all(world.means()[key] in (value, value / 2) for key, value in fleet.sent.items())
+    assert {each[0] for each in world.nodes.results.values()} == {1} and not world.losses()
+
+
+def test_hubs_at_different_brokers_say_so():
+    world = world_of()
+    world.run(12)
+    assert not any(hub.core.differing_inputs(hub.now) for hub in world.hubs.values())
+    for hub in world.hubs.values():
+        add, other = hub.session.add, b"h2/" if hub.name == "h1" else b"h1/"
+        hub.session.add = lambda topic, payload, add=add, other=other: other in payload or add(topic, payload)
+    world.run(12)
+    assert [hub.core.differing_inputs(hub.now) for hub in world.hubs.values()] == [["h2"], ["h1"]]
 
 
 def test_a_field_that_only_the_new_settings_read_counts_before_the_twin_has_them():
@@ -275,3 +300,29 @@ def test_each_counts_once_or_is_named_while_the_links_of_all_hubs_fail_at_once(s
         is_near_the_close = DEVICES.index(device) < 6  # It is sent within a second of one.
         assert value in (sent.get((device, window)), is_near_the_close and sent.get((device, window + 1)))
     assert sorted([*world.means().values(), *named_in(world)]) == sorted(sent.values())
+
+
+@pytest.mark.parametrize("fault", ["kill", "commit", "tell", "all", "pause", "cut", "reconnect", "stall"])
+def test_one_fault_at_any_step_around_a_close_leaves_each_message_in_its_window(fault):
+    """Each device sends one message, a step after the one before, and the close lies among them."""
+    for name, step, seconds in product(["h1", "h2"], range(0, 12, 2), [0.3, 2.5]):
+        world = world_of()
+        hub, run = world.hubs[name], world.run
+
+        def run_and_send(seconds, world=world, run=run):
+            for _ in range(round(seconds / STEP_S)):
+                run(STEP_S)
+                if 0 <= (at := world.steps - 74) < len(DEVICES):
+                    world.publish(DEVICES[at], pm25=at + 1)
+
+        world.run = run_and_send
+        world.run(1.7 + step * STEP_S)
+        if fault == "stall":
+            hub.is_stalled = True
+            world.run(seconds)
+            hub.is_stalled = False
+        else:
+            fail(world, world, hub, fault, seconds)
+        world.run(6 - seconds)
+        assert world.means() == {(each, 1 + (at >= 6)): at + 1 for at, each in enumerate(DEVICES)}
+        assert {each[0] for each in world.nodes.results.values()} == {1} and not world.losses()

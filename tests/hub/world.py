@@ -140,22 +140,15 @@ class SimulatedHub:
 
     def start(self):
         self.disk.begin_run()
-        twins, inputs = (
-            tuple(name for name in self.world.names if name != self.name),
-            self.inputs or self.world.inputs,
-        )
-        own = Identity("site", self.name, twins, "secret")
+        twins = tuple(name for name in self.world.names if name != self.name)
+        own, inputs = Identity("site", self.name, twins, "secret"), self.inputs or self.world.inputs
         self.core = HubCore(own, inputs, self.world.lists, self.disk, self.tally, self.notices, self.now)
-        self.reporter, self.stream = (
-            Reporter(self.disk, "site", self.world.timing, bool(twins)),
-            self.core.streams.by_name[MQTT],
-        )
+        self.reporter = Reporter(self.disk, "site", self.world.timing, bool(twins))
+        ((source, self.stream),) = self.core.streams.by_name.items()
         self.calls, self.witnessed, self._has_started = {}, None, False
         """By the twin that feeds it: the feed, and the frames on their way."""
-        self.mqtt, self._rounds = (
-            Session(self.core, MQTT, inputs.mqtt, lambda: self.now, lambda: None),
-            Signal(),
-        )
+        self.mqtt = Session(self.core, source, self.stream.input.settings, lambda: self.now, lambda: None)
+        self._rounds = Signal()
         self.upkeep = Upkeep(self.core, self.disk, self.uplink, self.folder, lambda: self.now, self._rounds)
         self._do_chores, self.upkeep.do_chores = self.upkeep.do_chores, self._do_any_chores
         self._tasks = [self.loop.create_task(each.run()) for each in (self.mqtt, self.upkeep)]

@@ -173,7 +173,7 @@ class HubCore:
                 self.holding.adopt(block)
             elif block.window == DATES:
                 self.streams.adopt_dates([block])
-        self.streams.adopt_regimes(frame.state.regimes)
+        self.streams.hear_twin(self.twins[name], frame.state)
         self._frames.append((name, msgspec.structs.replace(frame, blocks=[])))
         (twin := self.twins[name]).hear(frame, self.own.name, now.awake_s)
         twin.is_slow &= not twin.has_all_until(self._marks[0].head)
@@ -321,15 +321,14 @@ class HubCore:
         return ticks
 
     def differing_inputs(self, now: Now) -> list[str]:
-        """The twins that have other settings or topics."""
-        states = {name: twin.current(now.awake_s) for name, twin in self.twins.items()}
-        return [
-            name
-            for name, each in states.items()
-            if each
-            and each.inputs
-            and (each.inputs, each.topics or self.state.topics) != (self.state.inputs, self.state.topics)
-        ]
+        """The twins that have other settings, topics or brokers."""
+        own, found = self.state, []
+        for name, twin in self.twins.items():
+            if (state := twin.current(now.awake_s)) and state.inputs:
+                is_alike = state.inputs == own.inputs and state.topics in ({}, own.topics)
+                if not is_alike or self.streams.is_at_another_broker(twin, now):
+                    found.append(name)
+        return found
 
 
 def _stream_of(

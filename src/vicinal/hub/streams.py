@@ -36,7 +36,7 @@ from vicinal.hub.parsing import Input
 from vicinal.hub.readings import Block, Heard
 from vicinal.hub.regimes import ABSENT_S, NOTICE_TICKS, REGIMES, Regimes, overrule
 from vicinal.hub.ticks import LONG_QUEUE, OVERFLOW, SILENT_TICKS, TICK_MS, Stretch, Tick, Ticks
-from vicinal.hub.twins import Regime, Twin
+from vicinal.hub.twins import Regime, State, Twin
 from vicinal.hub.withholding import Whereabouts
 
 STRETCH_READINGS_MAX = 4_000_000
@@ -186,6 +186,8 @@ class Streams:
             if stream := self.by_name.get(source):
                 stream.ticks.current.items.append(_Pending(number, Heard.of([])))
                 stream.waiting = now.awake_s, 0
+            elif source and self.by_name:  # It may have been renamed, and a twin have dated them.
+                self._holding.adrift.append((number, next(iter(self.by_name)), (0, 0), 0))
             else:
                 self._holding.to_withhold.append(number)
 
@@ -393,9 +395,13 @@ class Streams:
             else:
                 self._holding.to_withhold.append(number)
 
-    def adopt_regimes(self, regimes: dict[str, list[Regime]]) -> None:
-        if sum(self.by_name[name].regimes.adopt(regimes[name]) for name in regimes.keys() & self.by_name):
-            self.entry.notes[REGIMES] = self.regimes()
+    def hear_twin(self, twin: Twin, state: State) -> None:
+        """Takes up its regimes, if they are later."""
+        by_topic = {topic: name for name, topic in state.topics.items() if name not in self.by_name}
+        for name, stream in self.by_name.items():
+            twin.names[name] = name if name in state.topics else by_topic.get(stream.regimes.own.topic, name)
+            if stream.regimes.adopt(state.regimes.get(twin.names[name], [])):
+                self.entry.notes[REGIMES] = self.regimes()
 
     def regimes(self) -> dict[str, list[Regime]]:
         return {name: each.regimes.known for name, each in self.by_name.items()}
@@ -425,6 +431,16 @@ class Streams:
             for name, each in self.by_name.items()
             if now.awake_s < each.unshared_s + UNSHARED_S and not twin.has_topic(name, each.regimes.own.topic)
         ]
+
+    def is_at_another_broker(self, twin: Twin, now: Now) -> bool:
+        """Whether it dates an input's messages by ticks that do not come here, though this hub keeps up."""
+        tick = tick_at(now.wall_s - DEAF_LAG_S)
+        for name, each in self.by_name.items():
+            since_s = max(each.hubs_ticked_s.get(twin.name, -math.inf), each.opened_s, twin.called_s)
+            is_unheard = each.ticks.latest >= tick and now.awake_s > since_s + 2 * TICKLESS_S
+            if is_unheard and twin.has_dated_since(name, tick):
+                return True
+        return False
 
     def settled_until(self, name: str) -> int:
         """The tick before which nothing of this input is in doubt."""

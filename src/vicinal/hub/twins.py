@@ -170,6 +170,8 @@ class Twin:
     """Whether this hub has been away, and has yet to learn what the twin heard meanwhile."""
     is_slow: bool = False
     """Whether it has failed to confirm a post in time, and has not caught up since."""
+    names: dict[str, str] = field(default_factory=dict)
+    """Its names for this hub's MQTT inputs, which differ while one is being renamed."""
 
     def hear(self, frame: Frame, own_name: str, awake_s: float) -> None:
         if awake_s > self.heard_s + SILENCE_S:
@@ -220,7 +222,11 @@ class Twin:
 
     def covers(self, source: str, start: int, end: int) -> bool:
         """Whether it heard and dated all of these ticks' messages, and this disk has the readings."""
-        spans = self.frame.state.spans.get(source, ()) if self.frame and self.frame.has_recent else ()
+        spans = (
+            self.frame.state.spans.get(self.names.get(source, source), ())
+            if self.frame and self.frame.has_recent
+            else ()
+        )
         return any(first <= start and end <= last for first, last in spans)
 
     def has_topic(self, source: str, topic: str) -> bool:
@@ -229,13 +235,13 @@ class Twin:
 
     def reads_like(self, source: str, own: Regime, awake_s: float) -> bool:
         """Whether it is in touch, and has the same settings for this input or lacks the input."""
-        state = self.current(awake_s)
-        return bool(
-            state and state.inputs.get(source, own.digest) == own.digest and self.has_topic(source, own.topic)
-        )
+        if not (state := self.current(awake_s)):
+            return False
+        digest = state.inputs.get(self.names.get(source, source), own.digest)
+        return digest == own.digest and self.has_topic(source, own.topic)
 
     def has_dated_since(self, source: str, tick: int) -> bool:
-        spans = self.frame.state.spans.get(source) if self.frame else None
+        spans = self.frame.state.spans.get(self.names.get(source, source)) if self.frame else None
         return bool(spans and spans[-1][0] <= tick <= spans[-1][1])
 
     def has_passed(self, tick_s: float, awake_s: float) -> bool:

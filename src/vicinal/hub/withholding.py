@@ -26,7 +26,7 @@ class Whereabouts(NamedTuple):
 
     start: int
     end: int
-    """The ticks between which any hub would date them."""
+    """The ticks between which any hub would date them, or zeros if that is unknown."""
     guess_ms: int = 0
     """The time that they are held under. If it is zero, that time widens the search."""
     connection: int = 0
@@ -62,6 +62,8 @@ def _times_of(heard: Heard, place: Whereabouts) -> tuple[Ints, Ints]:
     if place.guess_ms:
         return heard.ms - place.guess_ms + low, heard.ms - place.guess_ms + high
     margin_ms = MARGIN_TICKS * TICK_MS
+    if place.start <= 0:
+        return heard.ms - margin_ms, heard.ms + margin_ms
     return np.minimum(heard.ms - margin_ms, low), np.maximum(heard.ms + margin_ms, high)
 
 

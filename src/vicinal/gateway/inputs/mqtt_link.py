@@ -15,9 +15,9 @@ from functools import partial
 from typing import Any, Protocol
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.enums import CallbackAPIVersion, MQTTErrorCode, MQTTProtocolVersion
 from paho.mqtt.packettypes import PacketTypes
-from paho.mqtt.properties import Properties
+from paho.mqtt.properties import Properties, VariableByteIntegers
 from paho.mqtt.reasoncodes import ReasonCode
 
 from vicinal.core.errors import InputError
@@ -128,6 +128,17 @@ class Connection:
         """Whether nothing more can come, now that its subscription has ended."""
         quiet_s = self.freshness.published_after_s - max(self.left_s, self.heard_s)
         return self.freshness.marked_after_s >= self.left_s or quiet_s >= DRAINED_S
+
+
+class _Client(Client):
+    def _handle_publish(self) -> MQTTErrorCode:
+        """Drops the properties unread. Paho stops at some that brokers pass on, such as text with a BOM."""
+        packet, has_id = self._in_packet["packet"], bool(self._in_packet["command"] & 6)
+        start = 2 + int.from_bytes(packet[:2]) + 2 * has_id
+        if self.protocol == MQTTProtocolVersion.MQTTv5 and packet[start]:
+            length, size = VariableByteIntegers.decode(packet[start : start + 4])  # type: ignore[no-untyped-call]
+            packet[start : start + size + length] = b"\0"
+        return super()._handle_publish()
 
 
 class Listener(Protocol):
@@ -313,7 +324,7 @@ class Link:
         client.username_pw_set(self._broker.username, self._broker.password)
 
     def _new_client(self, name: str, **options: Any) -> Client:
-        client = Client(CallbackAPIVersion.VERSION2, name, **options)
+        client = _Client(CallbackAPIVersion.VERSION2, name, **options)
         self._log_in(client)
         if self._tls:
             client.tls_set_context(self._tls)
@@ -481,8 +492,11 @@ class Link:
             self._tell(
                 "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
             )
-        for event in self._attempted, self._renewal:
-            self._loop.call_soon_threadsafe(event.set)
+        self._loop.call_soon_threadsafe(self._note_end)
+
+    def _note_end(self) -> None:
+        self._attempted.set()
+        self._renewal.set()
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
         connection, came_s = self.connection, elapsed_s()
