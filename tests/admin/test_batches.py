@@ -326,3 +326,35 @@ def test_any_run_of_rows_gives_what_a_plain_model_does(any_site, seed, capsys):
         found = {key: {name: row.get(name, "") for name in columns} for key, row in editor.rows().items()}
         assert found == model
         editor.check_as_whole_list()
+
+
+def new_devices(count, district):
+    cells = {"gateway_id": "g0", "district_id": district, "kind": "pm25", "lon": "4.001"}
+    return [RowChange(cells | {"sensor_id": f"{district}-{n}", "lat": f"50.00{n:03}"}) for n in range(count)]
+
+
+@pytest.mark.parametrize("district", ["d0", "new"])
+def test_rows_that_outgrow_a_cell_are_turned_down_together(tmp_path, monkeypatch, district):
+    """The cell has 48 sensors, and room for 60."""
+    site, tries, work_out = Editor(tmp_path, monkeypatch, sensors_max=50), [], batches.work_out_in_time
+    monkeypatch.setattr(batches, "work_out_in_time", lambda *given: tries.append(1) or work_out(*given))
+    last = [RowChange({"sensor_id": "s1"}, "retire"), RowChange({"sensor_id": "s2", "lat": "50.0021"})]
+    answers = apply_batch(Site.open(site.first), Batch([*new_devices(100, district), *last]), print).rows
+    outcomes = [Outcome.ADDED] * 14 + [Outcome.NEEDS_OPERATOR] * 86 + [Outcome.RETIRED, Outcome.CHANGED]
+    assert [each.outcome for each in answers] == outcomes and len(tries) == 2
+
+
+def test_the_search_for_rows_that_spoil_the_list_has_an_end(tmp_path, monkeypatch):
+    site, tries, work_out = Editor(tmp_path, monkeypatch), [], batches.work_out_in_time
+
+    def fussy(*given):
+        tries.append(change := work_out(*given))
+        if change.list_edit and len(change.list_edit.city) > 50:
+            raise InputError("no room")
+        return change
+
+    monkeypatch.setattr(batches, "work_out_in_time", fussy)
+    monkeypatch.setattr(batches, "SEARCH_S", 0)
+    answers = apply_batch(Site.open(site.first), Batch(new_devices(30, "d0")), print).rows
+    assert [each.detail for each in answers] == ["", "", "no room"] + [batches.UNEXAMINED] * 27
+    assert len(tries) < 10

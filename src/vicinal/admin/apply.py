@@ -40,7 +40,7 @@ from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AcceptorState, AskAcceptor
 from vicinal.replication.recovery.voting_floor import EARLY_S
 from vicinal.site import paths
-from vicinal.site.locks import lock_folder
+from vicinal.site.locks import TURN_S, lock_folder
 from vicinal.site.plan import (
     Cell,
     Configuration,
@@ -63,8 +63,10 @@ def apply(site: Site, request: Request, say: Say) -> Configuration | None:
             if request.dry_run:
                 await _dry_run(client, request, say)
                 return None
-            with lock_folder(site.path / paths.GATEWAYS):
-                return await _apply_in_turn(client, request, say)
+            # The clerk waits for silent nodes before it locks the folder, so that the operator need not.
+            names = await client.fetch_credentials() if request.unattended else None
+            with lock_folder(site.path / paths.GATEWAYS, TURN_S):
+                return await _apply_in_turn(client, request, say, names)
 
     return asyncio.run(run())
 
@@ -100,20 +102,25 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         say(f"There is no answer from {' or '.join(absent)}.")
 
 
-async def _apply_in_turn(client: AdminClient, request: Request, say: Say) -> Configuration | None:
+async def _apply_in_turn(
+    client: AdminClient, request: Request, say: Say, names: list[str] | None = None
+) -> Configuration | None:
     for _ in range(OVERTAKINGS_MAX):
         try:
-            return await _apply(client, request, say)
+            return await _apply(client, request, say, names)
         except Overtaken:
             say("Another change came first. Compared with that one:")
-    return await _apply(client, request, say)
+    return await _apply(client, request, say, names)
 
 
-async def _apply(client: AdminClient, request: Request, say: Say) -> Configuration | None:
+async def _apply(
+    client: AdminClient, request: Request, say: Say, names: list[str] | None = None
+) -> Configuration | None:
+    """`names` are the nodes to ask, by default all."""
     site = client.site
     known, made, lacking_floor = site.newest.number, None, ""
     acceptors = await catch_up(
-        client, say, None, _accepting_loss(site, request), request.is_urgent(), request.unattended
+        client, say, names, _accepting_loss(site, request), request.is_urgent(), request.unattended
     )
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")

@@ -1,5 +1,6 @@
 """Makes one edit of a batch of rows and mutes, and answers for each. A bad one does not refuse the others."""
 
+import time
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -22,7 +23,12 @@ from vicinal.core.settings.configuration import Mute, Name, SharedSettings
 from vicinal.recording.positions import misplaced
 from vicinal.recording.row_changes import RowChange
 from vicinal.recording.sensors import list_problems
+from vicinal.site.cells import NeedsRecut, edited_cells
 from vicinal.site.site import Site
+
+SEARCH_S = 10.0
+"""How long it searches for single rows that spoil the whole list, while the folder is locked."""
+UNEXAMINED = "so many rows before it are refused that it was not examined; mend those, and send it again"
 
 
 class Outcome(StrEnum):
@@ -99,7 +105,8 @@ def apply_batch(site: Site, batch: Batch, say: Say, options: Request | None = No
 
 
 class _NeedsRecut(InputError):
-    def __init__(self, because: str) -> None:
+    def __init__(self, because: str, change: Change | None = None) -> None:
+        self.change = change
         super().__init__(
             f"it needs a recut, because {because}; `vicinal apply --changes` makes one with --recut"
         )
@@ -146,7 +153,7 @@ class _Judge:
                 site, listing if draft.changes else replace(request, recut=False), old, new, now_s
             )
             if change.recut_because and not request.recut:
-                raise _NeedsRecut(change.recut_because)
+                raise _NeedsRecut(change.recut_because, change)
             return change
 
         rows = self._batch.rows
@@ -174,6 +181,7 @@ class _Sifting:
     def run(self, change_of: Callable[[Draft], Change]) -> tuple[Change, list[Answer]]:
         for name in self._by_id:
             self._answer(name)
+        until_s = time.monotonic() + SEARCH_S
         while True:
             draft = Draft(self._list, self._devices)
             if problems := list(self._own_problems(draft)) or list(draft.overflowing()):
@@ -185,7 +193,35 @@ class _Sifting:
             except InputError as error:
                 if not self._devices:
                     raise
-                self._refuse(*self._first_to_fail(change_of, error))
+                if outgrowing := self._outgrowing(error):
+                    for name, refusal in outgrowing.items():
+                        self._refuse(name, refusal)
+                    continue
+                (name, *later), refusal = self._first_to_fail(change_of, error)
+                self._refuse(name, refusal)
+                if time.monotonic() > until_s:
+                    for name in later:
+                        self._refuse(name, InputError(UNEXAMINED))
+
+    def _outgrowing(self, error: InputError) -> dict[str, InputError]:
+        """The last devices to come to each cell that would be too large, as many as it has no room for."""
+        change, found = error.change if isinstance(error, _NeedsRecut) else None, dict[str, InputError]()
+        if not (change and change.list_edit):
+            return found
+        try:
+            edited_cells(self._site.plans[-1].cells, self._site.newest, change.list_edit, change.sensors_max)
+        except NeedsRecut as reason:
+            for cell, excess in reason.excess:
+                refusal = _NeedsRecut(f"cell {cell.id} would have {cell.sensors:,} sensors")
+                districts = set(cell.districts)
+                for name in filter(self._devices.__contains__, reversed(self._by_id)):
+                    before, after = (
+                        sum(each.district in districts for each in device.values())
+                        for device in (self._list.devices[name], self._devices[name])
+                    )
+                    if excess > 0 and after > before:
+                        found[name], excess = refusal, excess - (after - before)
+        return found
 
     def _answer(self, name: str) -> None:
         """Goes through an id's rows, less those that are refused."""
@@ -260,8 +296,8 @@ class _Sifting:
 
     def _first_to_fail(
         self, change_of: Callable[[Draft], Change], error: InputError
-    ) -> tuple[str, InputError]:
-        """Bisects the devices. Retirements come last, since others may take their places."""
+    ) -> tuple[list[str], InputError]:
+        """The devices from the first that fails, by bisection. Retirements come last, as they make room."""
         names = sorted(
             self._devices, key=lambda name: len(self._devices[name]) < len(self._list.devices[name])
         )
@@ -278,4 +314,4 @@ class _Sifting:
 
         if not (count := bisect_left(range(len(names)), True, key=fails)):
             raise errors[0]
-        return names[count - 1], errors[count]
+        return names[count - 1 :], errors[count]

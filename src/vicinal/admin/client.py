@@ -23,7 +23,7 @@ from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.credentials import require_authority
 from vicinal.site.auth.tokens import Access
 from vicinal.site.files import SECRET, write_atomic
-from vicinal.site.locks import lock_folder
+from vicinal.site.locks import TURN_S, lock_folder
 from vicinal.site.site import Site
 
 CONNECT_S = 3.0
@@ -132,7 +132,7 @@ def run_locked(
 
     async def run() -> None:
         async with connected(site, connect_s) as client:
-            with lock_folder(site.path / paths.GATEWAYS):
+            with lock_folder(site.path / paths.GATEWAYS, TURN_S):
                 await change(client)
 
     asyncio.run(run())

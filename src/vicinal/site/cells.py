@@ -75,6 +75,11 @@ def with_departed(cut: Sequence[Cell], old: Sequence[Cell], is_owed: Callable[[s
 class NeedsRecut(Exception):
     """Says why a new sensor list cannot keep the cells."""
 
+    def __init__(self, because: str, excess: Sequence[tuple[Cell, int]] = ()) -> None:
+        super().__init__(because)
+        self.excess = excess
+        """If that is their size: each cell that is too large, and by how many sensors."""
+
 
 def edited_cells(as_cut: Sequence[Cell], old: Configuration, edit: ListEdit, sensors_max: int) -> list[Cell]:
     """The cells of `old`, for a new list. Every sensor and district that they have had keeps its cell.
@@ -102,9 +107,12 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, edit: ListEdit, sen
         for at, cell in enumerate(old.cells)
     ]
     cells = _with_gateways(city, cells, gateways_m)
-    for cell, first in zip(cells, as_cut, strict=True):
-        if not 0 < cell.sensors <= GROWTH_MAX * max(sensors_max, first.sensors):
-            raise NeedsRecut(f"cell {cell.id} would have {cell.sensors:,} sensors")
+    limits = [int(GROWTH_MAX * max(sensors_max, first.sensors)) for first in as_cut]
+    beyond = [(cell, cell.sensors - limit) for cell, limit in zip(cells, limits, strict=True)]
+    for cell, count in beyond:
+        if count > 0 or not cell.sensors:
+            excess = [each for each in beyond if each[1] > 0]
+            raise NeedsRecut(f"cell {cell.id} would have {cell.sensors:,} sensors", excess)
     return cells
 
 

@@ -9,12 +9,14 @@ from vicinal.core.errors import InputError
 
 PATIENCE_S = 2.0
 """A process that was just killed may take a moment to go."""
+TURN_S = 120.0
+"""How long an operator's command waits for the edit that the clerk or another command is making."""
 
 
-def lock_folder(folder: Path) -> BinaryIO:
+def lock_folder(folder: Path, patience_s: float = PATIENCE_S) -> BinaryIO:
     """Locks the folder until the result is closed. Raises `InputError` if another process holds it."""
     lock = (folder / "lock").open("ab")
-    deadline_s = time.monotonic() + PATIENCE_S
+    deadline_s = time.monotonic() + patience_s
     while True:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
