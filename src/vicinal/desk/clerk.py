@@ -17,9 +17,10 @@ from vicinal.core.errors import Damaged, TooNew, VicinalError
 from vicinal.core.timing import DAY_S
 from vicinal.desk.drafting import Draft, has_landed
 from vicinal.desk.views import sensors_named
-from vicinal.logbook.book import CHANGES, WAITING, Logbook, change_name, name_of
-from vicinal.logbook.entries import HOUR_S, Answer, Change, Decision, Delay, Entry, Muting, Offer, Rows
+from vicinal.logbook.book import WAITING, Logbook, change_name, name_of
+from vicinal.logbook.entries import HOUR_S, Change, Decision, Delay, Entry, Muting, Offer, Rows
 from vicinal.logbook.keys import is_authentic, trusted_signers
+from vicinal.logbook.ledger import Ledger
 from vicinal.replication.recovery.voting_floor import EARLY_S
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
@@ -34,12 +35,12 @@ WHOLE_LISTS_GAP_S = 6 * HOUR_S
 
 class Clerk:
     def __init__(self, site_path: Path, book: Logbook, now_s: Callable[[], float] = time.time) -> None:
-        self._path, self._book, self._now_s = site_path, book, now_s
+        self._path, self._book, self._now_s = site_path, Ledger(book, site_path), now_s
         self._changes: dict[str, Change] = {}
         self._marked: dict[str, tuple[str | None, Entry]] = {}
         """The waiting entries that it has read, each with its signer. None if the signature is false."""
         self._deferred: set[str] = set()
-        """Mutes of sensors that waiting rows are yet to add."""
+        """The sensors that waiting rows are yet to add. All their mutes wait, so that none passes another."""
         self._edits_s = deque[float](maxlen=100)
         self._survey_s = 0.0
         self._pauses: dict[type, tuple[float, str]] = dict.fromkeys((Muting, Rows), (0.0, ""))
@@ -62,19 +63,21 @@ class Clerk:
         waiting = self._waiting({name for offer in offers for name in offer.answers}, reasons)
         rows = {name: entry for name, entry in waiting.items() if isinstance(entry.act, Rows)}
         edited = {sensor for entry in rows.values() for sensor in sensors_named(entry.act)}
-        self._deferred = {
-            n for n in self._deferred if n in waiting and sensors_named(waiting[n].act) & edited
-        }
-        mutings = {
-            name: entry for name, entry in waiting.items() if name not in rows and name not in self._deferred
-        }
+        self._deferred &= edited
+        mutings = {n: entry for n, entry in waiting.items() if n not in rows and not self._is_deferred(entry)}
         for sort, own in ((Muting, mutings), (Rows, rows)):
             if own or any(offer.of_mutes == (sort is Muting) for offer in offers):
                 reasons |= self._serve(sort, own, edited)
-        self._explain(reasons | dict.fromkeys(self._deferred, "it waits for the edit that adds its sensor"))
+        held = [name for name in waiting if name not in rows and self._is_deferred(waiting[name])]
+        self._explain(reasons | dict.fromkeys(held, "it waits for the edit that adds its sensor"))
         if self._now_s() >= self._survey_s:
             self._survey_s = self._now_s() + SURVEY_S
+            self._deferred.clear()  # The operator may have added them.
+            self._book.reconcile()
             self._log_other_changes()
+
+    def _is_deferred(self, mute: Entry) -> bool:
+        return not self._deferred.isdisjoint(sensors_named(mute.act))
 
     def _waiting(self, offered: set[str], reasons: dict[str, str]) -> dict[str, Entry]:
         """The entries that are marked and that a desk of this site has signed, oldest first."""
@@ -95,8 +98,7 @@ class Clerk:
                 reasons[name] = "the clerk's folder lacks its desk's key; it may be an old copy"
             elif name not in offered:  # An offer's edit may yet be decided.
                 refusal = "the desk that took it has been revoked" if signer else "no desk has signed it"
-                count = len(entry.act.rows) if isinstance(entry.act, Rows) else 1
-                self._book.decide(name, Decision((Answer(Outcome.REFUSED, refusal),) * count))
+                self._book.decide(name, Decision.of_all(entry, Outcome.REFUSED, refusal))
         return found
 
     def _read(self, name: str) -> None:
@@ -115,7 +117,10 @@ class Clerk:
         if self._now_s() < until_s:
             return dict.fromkeys(entries, reason)
         self._marked = {name: each for name, each in self._marked.items() if name not in entries}
-        site, draft = Site.open(self._path), Draft(self._book, entries, edited, self._removed_today)
+        site, draft = (
+            Site.open(self._path),
+            Draft(self._book, entries, edited, self._changes_today, self._now_s),
+        )
         try:
             answers = apply_batch(site, draft.of_mutes() if sort is Muting else draft.of_rows(), log.info)
             self._settle(site, sort is Muting)
@@ -125,7 +130,7 @@ class Clerk:
             log.warning("%s", error)
             self._pauses[sort] = self._now_s() + RETRY_S, str(error)
             return dict.fromkeys(entries, str(error))
-        self._deferred.update(draft.deferred)
+        self._deferred = self._deferred | draft.deferred if sort is Muting else set()
         if answers.edit and sort is Rows:
             self._pace(site)
         return {}
@@ -160,17 +165,18 @@ class Clerk:
             self._delay = delay
 
     def _logged(self) -> dict[str, Change]:
-        for each in self._book.changes(self._book.names(CHANGES).difference(self._changes)):
-            self._changes[change_name(each.number, each.digest)] = each
+        self._changes |= self._book.changes_but(self._changes.keys())
         return self._changes
 
-    def _removed_today(self) -> int:
-        return sum(each.removed for each in self._logged().values() if each.at_s > self._now_s() - DAY_S)
+    def _changes_today(self) -> list[Change]:
+        return [each for each in self._logged().values() if each.at_s > self._now_s() - DAY_S]
 
     def _log_change(self, made: Configuration, offer: Offer | None = None) -> None:
         at_s = round(made.made_s or made.timing.start_s(made.first_window), 3)
         if offer:
-            self._book.add_change(Change(*made.name, at_s, "clerk", not made.edit, offer.removed))
+            self._book.add_change(
+                Change(*made.name, at_s, "clerk", not made.edit, offer.removed, offer.removed_ids)
+            )
         else:
             self._book.add_change(
                 Change(*made.name, at_s, "ca.key" if made.proof else "nodes", not made.edit)

@@ -1,7 +1,6 @@
 """Takes staff's requests into the log, and reads it. It keeps nothing but in memory. Every call blocks."""
 
 import hashlib
-import threading
 import time
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -9,19 +8,29 @@ from typing import Any
 import msgspec
 
 from vicinal.client import Client
-from vicinal.core.errors import InputError
+from vicinal.core.errors import Damaged, InputError
 from vicinal.desk import alerts, views
+from vicinal.desk.amendments import Scope
+from vicinal.desk.intake import Intake
 from vicinal.desk.requests import Acknowledge, Amend, EditSensors, Mute
 from vicinal.desk.sign_on import User
-from vicinal.logbook.book import CHANGES, DECISIONS, ENTRIES, Logbook, change_name, name_of
-from vicinal.logbook.entries import Acknowledgement, Act, Amendment, Change, Decision, Entry, Undo
+from vicinal.logbook.book import CHANGES, Logbook, change_name, name_of
+from vicinal.logbook.entries import (
+    Acknowledgement,
+    Act,
+    Amendment,
+    Change,
+    Decision,
+    Delay,
+    Entry,
+    Signed,
+    Undo,
+)
 from vicinal.logbook.keys import DeskKey
 from vicinal.logbook.settings import DeskSettings
 from vicinal.schema.errors import Forbidden, NotFound
 
 KEY_CHARACTERS_MAX = 255
-TICK_S = 1e-3
-"""The least time between two entries, so that their times give their order."""
 
 AnyRequest = EditSensors | Mute | Acknowledge | Amend
 
@@ -41,24 +50,18 @@ class Desk:
     ) -> None:
         self.settings, self.book, self.client = settings, book, client
         self._key, self._now_s = key, now_s
-        self._entries: dict[str, Entry] = {}
+        self.intake = Intake(book)
         self._decisions: dict[str, Decision] = {}
         self._changes: dict[str, Change] = {}
-        self._writing = threading.Lock()
         self.on_amendment: Callable[[], object] = lambda: None
 
     def start(self) -> None:
         """Reads the log, and hands the clerk any entry whose writing was cut short."""
-        decided = self.book.names(DECISIONS)
-        for entry in self.entries():
-            if entry.needs_clerk and name_of(entry.key) not in decided:
-                self.book.mark_waiting(name_of(entry.key))
+        self.intake.refresh()
 
     def entries(self) -> list[Entry]:
-        """All of them. The store may have one whose write seemed to fail."""
-        new = self.book.entries(self.book.names(ENTRIES).difference(self._entries.copy()))
-        self._entries.update({name_of(each.key): each for each in new})
-        return list(self._entries.copy().values())
+        """All of them. Raises `Damaged` if one that cannot be read may be an amendment."""
+        return self.intake.whole()
 
     def submit(self, user: User, key: str, request: AnyRequest) -> views.Line:
         """Returns once the store has the entry. A repeat gets the first one's line."""
@@ -73,31 +76,28 @@ class Desk:
             raise Forbidden("this desk has been revoked; it needs a new bundle")
         name = name_of(key)
         fingerprint = hashlib.sha256(msgspec.json.encode([user.subject, request], order="sorted")).hexdigest()
-        act = None if self._stored(name) else self._act(request, districts)
-        with self._writing:
-            if not (entry := self._stored(name)):
-                assert act
-                last_s = max((each.at_s for each in self._entries.copy().values()), default=0.0)
-                at_s = round(max(self._now_s(), last_s + 2 * TICK_S), 3)
-                entry = Entry(key, at_s, user.name, user.subject, request.reason, act, districts, fingerprint)
-                self.book.add(key, self._key.sign(entry))
-                self._entries[name] = entry
-            if entry.fingerprint != fingerprint:
-                raise Conflict(f"the Idempotency-Key {key!r} has been used for another request")
-            if entry.needs_clerk and not self._decision(name):
-                self.book.mark_waiting(name)
+        act = None if self.intake.find(name) else self._act(request, districts)
+
+        def make(at_s: float) -> tuple[Entry, Signed]:
+            assert act
+            made = Entry(key, at_s, user.name, user.subject, request.reason, act, districts, fingerprint)
+            return made, self._key.sign(made)
+
+        entry = self.intake.add(name, self._now_s(), make)
+        if entry.fingerprint != fingerprint:
+            raise Conflict(f"the Idempotency-Key {key!r} has been used for another request")
         if isinstance(entry.act, Amendment | Undo):
             self.on_amendment()
         return self._lines([entry])[0]
 
     def line(self, key: str) -> views.Line:
-        if not (entry := self._stored(name_of(key))):
+        if not (entry := self.intake.find(name_of(key))):
             raise NotFound(f"the log has no entry with the key {key!r}")
         return self._lines([entry])[0]
 
     def log(self, limit: int, before_s: float, sensor: str | None = None) -> list[views.Line]:
         """Newest first. Without a `sensor`, it has the site's other changes too."""
-        entries = self.entries()
+        entries = self.intake.refresh()
         found: list[Entry | Change] = list(views.about(sensor, entries) if sensor else entries)
         if not sensor:
             new = self.book.changes(self.book.names(CHANGES).difference(self._changes.copy()))
@@ -110,12 +110,12 @@ class Desk:
     def acknowledgements(self, alert_id: str) -> list[views.Line]:
         """Those of an alert, and of any twin that it has replaced."""
         ids = alerts.with_replaced(self.client, alerts.find(self.client, alert_id))
-        own = (e for e in self.entries() if isinstance(e.act, Acknowledgement) and e.act.alert in ids)
+        own = (e for e in self.intake.refresh() if isinstance(e.act, Acknowledgement) and e.act.alert in ids)
         return self._lines(sorted(own, key=lambda each: each.at_s))
 
     def open_alerts(self) -> list[tuple[dict[str, Any], list[str]]]:
         """Each, with who has acknowledged it."""
-        acts = [(e.act, e.author) for e in self.entries() if isinstance(e.act, Acknowledgement)]
+        acts = [(e.act, e.author) for e in self.intake.refresh() if isinstance(e.act, Acknowledgement)]
         districts, found = {act.district for act, _ in acts}, []
         for alert in alerts.listed(self.client, state="open"):
             ids = alerts.with_replaced(self.client, alert) if alert["district"] in districts else set()
@@ -132,30 +132,18 @@ class Desk:
             district = alerts.find(self.client, request.alert_id)["district"]
             _check_districts({district}, districts)
             return Acknowledgement(request.alert_id, district)
-        amendment = act = request.act(self._now_s())
-        if isinstance(act, Undo):
-            undone = self._stored(name_of(act.key))
-            if not (undone and isinstance(undone.act, Amendment)):
-                raise InputError(f"the log has no amendment with the key {act.key!r}")
-            amendment = undone.act
-        assert isinstance(amendment, Amendment)
-        self._check_sensor(amendment, districts)
+        act = request.act(self._now_s())
+        if isinstance(act, Amendment):
+            scope = Scope(self.client, act)
+            _check_districts(scope.districts, districts)
+            scope.check_effect()
+            return act
+        undone = self.intake.find(name_of(act.key))
+        if not (undone and isinstance(undone.act, Amendment)):
+            raise InputError(f"the log has no amendment with the key {act.key!r}")
+        if districts is not None:
+            _check_districts(Scope(self.client, undone.act).districts, districts)
         return act
-
-    def _check_sensor(self, amendment: Amendment, districts: tuple[str, ...] | None) -> None:
-        """A retired sensor still has a past, and its last result names its kinds."""
-        rows = self.client.sensors([amendment.sensor]).to_pylist()
-        if not (rows := [row for row in rows if amendment.kind in (None, row["kind"])]):
-            if amendment.kind not in (None, *self.client.sensor(amendment.sensor)["kind"].to_pylist()):
-                raise InputError(f"sensor {amendment.sensor!r} has no kind {amendment.kind!r}")
-            if districts is not None:
-                raise Forbidden("a retired sensor is in no district, so it takes the right for all of them")
-        _check_districts({row["district"] for row in rows}, districts)
-
-    def _stored(self, name: str) -> Entry | None:
-        if name not in self._entries and (entry := self.book.entry(name)):
-            self._entries[name] = entry
-        return self._entries.get(name)
 
     def _decision(self, name: str) -> Decision | None:
         if name not in self._decisions and (decision := self.book.decision(name)):
@@ -163,16 +151,22 @@ class Desk:
         return self._decisions.get(name)
 
     def _lines(self, found: Iterable[Entry | Change]) -> list[views.Line]:
-        undone = {e.act.key for e in self._entries.copy().values() if isinstance(e.act, Undo)}
+        undone = {e.act.key for e in self.intake.known() if isinstance(e.act, Undo)}
         lines, delay = [], self.book.delay()
         for each in found:
             if isinstance(each, Change):
                 lines.append(views.of_change(each))
             elif each.needs_clerk:
-                lines.append(views.of_request(each, self._decision(name_of(each.key)), delay, self._now_s()))
+                lines.append(self._line_of_request(each, delay))
             else:
                 lines.append(views.of_entry(each, "undone" if each.key in undone else "applied"))
         return lines
+
+    def _line_of_request(self, entry: Entry, delay: Delay | None) -> views.Line:
+        try:
+            return views.of_request(entry, self._decision(name_of(entry.key)), delay, self._now_s())
+        except Damaged as error:
+            return msgspec.structs.replace(views.of_entry(entry, "waiting"), detail=str(error))
 
 
 def _check_districts(concerned: set[str], allowed: tuple[str, ...] | None) -> None:

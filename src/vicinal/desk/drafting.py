@@ -4,10 +4,11 @@ from collections.abc import Callable, Iterable
 
 from vicinal.admin import batches
 from vicinal.admin.batches import Answers, Batch, MuteChange, Outcome
-from vicinal.admin.row_draft import retires
+from vicinal.admin.row_draft import Device, retires
 from vicinal.logbook.book import Logbook
-from vicinal.logbook.entries import Answer, Entry, Muting, Offer, Rows
+from vicinal.logbook.entries import Answer, Change, Entry, Muting, Offer, Rows
 from vicinal.recording.row_changes import RowChange
+from vicinal.site.sensors import Sensors
 from vicinal.site.site import Site
 
 REMOVED_SHARE_MAX = 0.05
@@ -29,24 +30,68 @@ def _outside(districts: Iterable[str], entry: Entry) -> str | None:
     return None
 
 
+def _lists_from(site: Site, now_s: float) -> list[Sensors]:
+    """The list in force, and then each that is scheduled."""
+    due = site.due(site.settings.timing.window_at(now_s))
+    return [
+        each.open() for each in dict.fromkeys(c.sensor_file for c in site.configurations[due.number - 1 :])
+    ]
+
+
+def _reached_by(mute: Muting, lists: list[Sensors]) -> dict[str, set[str]]:
+    """The devices that it silences under any of the lists, each with its districts in the first of those."""
+    found: dict[str, set[str]] = {}
+    for sensors in lists:
+        roster = sensors.roster(mute.id) if mute.target == "gateway" else None
+        ids = {mute.id} if mute.target == "sensor" else set(roster.sensors if roster else ())
+        for name in ids.difference(found):
+            if districts := set(sensors.districts_of(name).values()):
+                found[name] = districts
+    return found
+
+
+class Allowance:
+    """The devices that the desk may retire or mute in a day. Each counts once, however often it is named."""
+
+    def __init__(self, devices: int, made: Iterable[Change | Offer]) -> None:
+        self._most, self._ids = max(1, int(REMOVED_SHARE_MAX * devices)), set[str]()
+        for each in made:
+            self._ids.update(each.removed_ids)
+            self._most -= each.removed - len(each.removed_ids)
+
+    def take(self, ids: set[str]) -> bool:
+        """Counts them all, if they fit."""
+        fits = ids <= self._ids or len(self._ids | ids) <= self._most
+        if fits:
+            self._ids |= ids
+        return fits
+
+
 class Draft:
     """It is worked out again whenever the site has caught up, since another change may come first."""
 
     def __init__(
-        self, book: Logbook, entries: dict[str, Entry], edited: set[str], removed_today: Callable[[], int]
+        self,
+        book: Logbook,
+        entries: dict[str, Entry],
+        edited: set[str],
+        changes_today: Callable[[], list[Change]],
+        now_s: Callable[[], float],
     ) -> None:
         """`edited` are the sensors that waiting rows name."""
-        self._book, self._entries, self._edited, self._removed_today = book, entries, edited, removed_today
+        self._book, self._entries, self._edited = book, entries, edited
+        self._changes_today, self._now_s = changes_today, now_s
         self._askers: list[str] = []
         """The entry of each row or mute in the batch."""
-        self._sizes: list[int] = []
-        """How many devices each mute in the batch silences."""
+        self._silenced: list[set[str]] = []
+        """The devices that each mute in the batch silences."""
         self._rows: list[RowChange] = []
-        self._terms: dict[int, tuple[Entry, bool]] = {}
-        """By a row's identity: its entry, and whether that may retire devices."""
+        self._terms: dict[int, tuple[Entry, set[str]]] = {}
+        """By a row's identity: its entry, and the devices which that may retire or mute."""
+        self._muted_gateways: set[str] = set()
         self._turned_down: dict[str, Answer] = {}
-        self.deferred: list[str] = []
-        """Mutes of sensors that are yet to be added."""
+        self.deferred: set[str] = set()
+        """The sensors whose mutes wait until they are added."""
 
     def of_rows(self) -> Batch:
         return Batch(rows=self._rows_for, vet=self._vet, on_offer=lambda answers: self._offer(answers, False))
@@ -60,77 +105,95 @@ class Draft:
             found.setdefault(name, []).append(Answer(each.outcome, each.detail))
         return {name: tuple(own) for name, own in found.items()}
 
-    def _begin(self, site: Site) -> tuple[dict[str, Entry], int]:
-        """The entries that no edit has, and how many more devices may be removed.
+    def _begin(self, site: Site) -> tuple[dict[str, Entry], Allowance]:
+        """The entries that no edit has, and what is left of the day's limit.
 
         Offers are read before decisions, as another clerk removes an offer only after deciding its entries.
         """
-        self._askers, self._sizes, self._rows, self.deferred = [], [], [], []
+        self._askers, self._silenced, self._rows, self.deferred = [], [], [], set()
         self._terms, self._turned_down = {}, {}
         landed = [offer for offer in self._book.offers() if has_landed(offer, site)]
         done = {name for offer in landed for name in offer.answers}
         left = {n: e for n, e in self._entries.items() if n not in done and not self._book.decision(n)}
-        allowed = max(1, int(REMOVED_SHARE_MAX * len(set(site.newest.city.id_hashes.tolist()))))
-        return left, allowed - self._removed_today() - sum(offer.removed for offer in landed)
+        devices = len(set(site.newest.city.id_hashes.tolist()))
+        made: dict[tuple[int, bytes], Change | Offer] = {(o.number, o.digest): o for o in landed}
+        made |= {(each.number, each.digest): each for each in self._changes_today() if each.removed}
+        return left, Allowance(devices, made.values())
 
     def _rows_for(self, site: Site) -> list[RowChange]:
-        """An entry's retirements pass or fail the day's limit together."""
-        entries, room = self._begin(site)
+        """An entry's retirements, and its moves to muted gateways, pass or fail the day's limit together."""
+        (entries, allowance), sensors = self._begin(site), site.newest.sensors
+        mutes = (each for each in site.shared.mutes if each.end_s > self._now_s())
+        self._muted_gateways = {each.id for each in mutes if each.target == "gateway"}
+        rosters = {name: sensors.roster(name) for name in self._muted_gateways}
+        behind = {name: set(roster.sensors if roster else ()) for name, roster in rosters.items()}
         for name, entry in entries.items():
             assert isinstance(entry.act, Rows)
-            ids = {row.cells.get("sensor_id", "") for row in entry.act.rows if retires(row)}
-            homes = (site.newest.sensors.districts_of(each).values() for each in ids)
-            count = sum(1 for home in homes if home and not _outside(home, entry))
-            if fits := count <= room:
-                room -= count
-            self._terms |= {id(row): (entry, fits) for row in entry.act.rows}
+            ids = set()
+            for row in entry.act.rows:
+                sensor, gateway = row.cells.get("sensor_id", ""), row.cells.get("gateway_id")
+                joins = gateway in behind and sensor not in behind[gateway]
+                if retires(row) or joins:
+                    home = sensors.districts_of(sensor).values()
+                    if (home or joins) and not _outside(home, entry):
+                        ids.add(sensor)
+            granted = ids if allowance.take(ids) else set()
+            self._terms |= {id(row): (entry, granted) for row in entry.act.rows}
             self._askers += [name] * len(entry.act.rows)
             self._rows += entry.act.rows
         return self._rows
 
     def _vet(self, row: RowChange, answer: batches.Answer) -> batches.Answer | None:
-        entry, fits = self._terms[id(row)]
+        entry, granted = self._terms[id(row)]
         districts = (each.district for side in (answer.before, answer.after) for each in side.values())
         if refusal := _outside(districts, entry):
             return batches.Answer(Outcome.REFUSED, refusal)
-        if answer.outcome is Outcome.RETIRED and not fits:
+        if self._silences(answer) and row.cells["sensor_id"] not in granted:
             return batches.Answer(Outcome.NEEDS_OPERATOR, TOO_MANY)
         return None
 
+    def _silences(self, answer: batches.Answer) -> bool:
+        """Whether a row retires a sensor, or brings a device to a muted gateway."""
+
+        def muted(device: Device) -> set[str]:
+            return {each.gateway for each in device.values()} & self._muted_gateways
+
+        return answer.outcome is Outcome.RETIRED or bool(muted(answer.after) - muted(answer.before))
+
     def _mutes_for(self, site: Site) -> list[MuteChange]:
-        entries, room = self._begin(site)
-        sensors, changes = site.newest.sensors, []
+        """A mute applies at once, so the right to it goes by the list in force, not by a scheduled one."""
+        entries, allowance = self._begin(site)
+        lists, changes = _lists_from(site, self._now_s()), []
+        muted = {(each.target, each.id) for each in site.shared.mutes}
         for name, entry in entries.items():
             act = entry.act
             assert isinstance(act, Muting)
-            roster = sensors.roster(act.id) if act.target == "gateway" else None
-            ids = {act.id} if act.target == "sensor" else set(roster.sensors if roster else ())
-            districts = {district for each in ids for district in sensors.districts_of(each).values()}
-            size = len(ids) if act.end_s and districts else 0
+            reached = _reached_by(act, lists)
+            districts = {district for own in reached.values() for district in own}
+            silenced = set(reached) if act.end_s else set()
             if not districts and act.target == "sensor" and act.id in self._edited:
-                self.deferred.append(name)
-            elif not districts and entry.districts is not None:
+                self.deferred.add(act.id)
+            elif not districts and (entry.districts is not None or (act.target, act.id) not in muted):
                 self._turned_down[name] = Answer(
                     Outcome.REFUSED, f"the sensor list has no {act.target} {act.id!r}"
                 )
             elif refusal := _outside(districts, entry):
                 self._turned_down[name] = Answer(Outcome.REFUSED, refusal)
-            elif size and size > room:
+            elif not allowance.take(silenced):
                 self._turned_down[name] = Answer(Outcome.NEEDS_OPERATOR, TOO_MANY)
             else:
-                room -= size
                 self._askers.append(name)
-                self._sizes.append(size)
+                self._silenced.append(silenced)
                 changes.append(MuteChange(act.target, act.id, entry.reason, act.end_s))
         return changes
 
     def _offer(self, answers: Answers, of_mutes: bool) -> None:
         assert answers.edit
         if of_mutes:
-            removed = sum(
-                size for size, each in zip(self._sizes, answers.mutes, strict=True) if each.is_taken
-            )
+            taken = (ids for ids, each in zip(self._silenced, answers.mutes, strict=True) if each.is_taken)
+            removed = {name for ids in taken for name in ids}
         else:
             pairs = zip(self._rows, answers.rows, strict=True)
-            removed = len({row.cells["sensor_id"] for row, each in pairs if each.outcome is Outcome.RETIRED})
-        self._book.add_offer(Offer(*answers.edit, of_mutes, self.by_entry(answers), removed))
+            removed = {row.cells["sensor_id"] for row, each in pairs if self._silences(each)}
+        offer = Offer(*answers.edit, of_mutes, self.by_entry(answers), len(removed), tuple(sorted(removed)))
+        self._book.add_offer(offer)

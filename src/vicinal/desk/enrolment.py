@@ -3,8 +3,9 @@
 from pathlib import Path
 
 from vicinal.core.errors import InputError
-from vicinal.logbook.book import Logbook
-from vicinal.logbook.keys import DeskKey, signers_file, signers_in
+from vicinal.logbook.book import ENTRIES, Logbook, Objects
+from vicinal.logbook.keys import DeskKey, known_signers, signers_file, signers_in
+from vicinal.logbook.mark import NOTE
 from vicinal.logbook.settings import read_desk_settings
 from vicinal.opendata import settings
 from vicinal.site import paths
@@ -19,21 +20,47 @@ def reader_name(desk: str) -> str:
     return f"desk-{desk}"
 
 
-def bundle_desk(site: Site, name: str, out: Path) -> None:
-    """Each bundle has a new key, which exists nowhere else. It also readmits a revoked desk."""
+def bundle_desk(site: Site, name: str, out: Path) -> str | None:
+    """Each bundle has a new key, which exists nowhere else. It also readmits a revoked desk.
+
+    Returns the store's address if an empty log begins there.
+    """
     credentials.require_authority(site)
-    read_desk_settings(site.path)
+    book = Logbook.open(site.path, read_desk_settings(site.path))
+    is_new = _claim(book, site.path)
     key, reader = DeskKey(), reader_name(name)
     with new_folder(out) as draft:
         if reader not in holders(site, Role.READER):
             _admit_reader(site, reader)
         write_reader(site, reader, draft)
-        names = paths.DESK, paths.DESK_KEYS, paths.PUBLISH, paths.BANDS, *_references(site.path)
+        names = paths.DESK, paths.DESK_KEYS, paths.PUBLISH, paths.BANDS, str(NOTE), *_references(site.path)
         shared = [site.path / name for name in names]
         copy_files(site, draft, list(filter(Path.exists, shared)), SECRET)
         write_new(draft / paths.DESK_SIGNING_KEY, key.stored(), SECRET)
         make_folder((file := signers_file(site.path, name)).parent)
         write_atomic(file, "".join(f"{each}\n" for each in [*signers_in(file), key.signer]).encode())
+    return book.store.url if is_new else None
+
+
+def _claim(book: Logbook, site_path: Path) -> bool:
+    """Marks an empty store, unless the site's log should be there. Returns whether it has."""
+    noted, url = book.mark.noted(), book.store.url
+    is_new = not (book.mark.is_there() or (not noted and book.is_unmarked_log()))
+    if is_new and Objects(book.store).names(ENTRIES):
+        if not book.is_unmarked_log():
+            raise InputError(f"{url} has the log of another site; give each its own store")
+        book.mark.write()  # It is a backup from before stores had marks.
+        is_new = False
+    elif is_new:
+        if known_signers(site_path) and noted in (None, url):
+            raise InputError(
+                f"{url} lacks the log of this site's desk; mount it, or put it back. "
+                f"To begin an empty log instead, move {site_path / paths.DESKS} away"
+            )
+        book.mark.write()
+    book.check()
+    book.mark.note()
+    return is_new
 
 
 def _references(site_path: Path) -> list[str]:

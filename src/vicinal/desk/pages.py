@@ -104,7 +104,7 @@ def _page(template: str, status: int = 200, user: User | None = None, **values: 
 
 
 def refusal(detail: str, status: int) -> web.Response:
-    return _page("refusal.html", status, detail=detail)
+    return _page("refusal.html", status, detail=detail, signed_off=status == 401)
 
 
 async def _home(desk: Desk, user: User, request: web.Request) -> web.Response:

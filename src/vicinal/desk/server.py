@@ -21,6 +21,8 @@ from vicinal.schema.text import time_s
 
 log = logging.getLogger(__name__)
 BODY_BYTES_MAX = 4 << 20
+HEADER_BYTES_MAX = 256 << 10
+"""A token names all of a user's groups, and the proxy's cookies hold it too."""
 LIMIT_DEFAULT, LIMIT_MAX = 100, 1000
 HEADERS = {
     "Cache-Control": "no-store",
@@ -40,7 +42,7 @@ Handler = Callable[[Desk, User, web.Request], Awaitable[web.Response]]
 
 def application(desk: Desk, jobs: Jobs | None = None) -> web.Application:
     app, guarded = (
-        web.Application(client_max_size=BODY_BYTES_MAX),
+        web.Application(client_max_size=BODY_BYTES_MAX, handler_args={"max_field_size": HEADER_BYTES_MAX}),
         partial(_guarded, desk, SignOn(desk.settings)),
     )
     routes: list[tuple[str, str, Handler]] = [
@@ -116,7 +118,8 @@ async def _log(desk: Desk, _: User, request: web.Request) -> web.Response:
     following = None
     if len(lines) >= int(limit):
         following = str(request.rel_url.update_query(to=repr(lines[-1].time.timestamp())))
-    return json_response({"entries": lines, "next": following})
+    damaged = sorted(desk.intake.damaged.values())
+    return json_response({"entries": lines, "next": following} | ({"damaged": damaged} if damaged else {}))
 
 
 async def _line(desk: Desk, _: User, request: web.Request) -> web.Response:

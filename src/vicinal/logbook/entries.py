@@ -6,6 +6,7 @@ import msgspec
 
 from vicinal.recording.row_changes import RowChange
 
+FORMAT = 1
 HOUR_S = 3600
 
 
@@ -93,6 +94,11 @@ class Decision(msgspec.Struct, frozen=True):
     """The edit that has it, if it took one."""
     applies_from_s: float | None = None
 
+    @classmethod
+    def of_all(cls, entry: Entry, outcome: str, detail: str) -> "Decision":
+        """One answer for all that the entry asks."""
+        return cls((Answer(outcome, detail),) * (len(entry.act.rows) if isinstance(entry.act, Rows) else 1))
+
 
 class Offer(msgspec.Struct, frozen=True):
     """An edit that the clerk is about to propose. Its answers hold if the chain comes to have it."""
@@ -104,6 +110,8 @@ class Offer(msgspec.Struct, frozen=True):
     """By the names of the entries."""
     removed: int
     """How many devices it retires or mutes."""
+    removed_ids: tuple[str, ...] = ()
+    """Which they are. Before 0.4.0.dev4 only their number was kept."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -115,6 +123,7 @@ class Change(msgspec.Struct, frozen=True):
     author: Literal["ca.key", "nodes", "clerk"]
     is_recut: bool
     removed: int = 0
+    removed_ids: tuple[str, ...] = ()
     """As in `Offer`."""
 
 

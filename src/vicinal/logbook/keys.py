@@ -7,8 +7,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from vicinal.core.errors import InputError
-from vicinal.logbook.book import FORMAT
-from vicinal.logbook.entries import Entry, Signed
+from vicinal.logbook.entries import FORMAT, Entry, Signed
 from vicinal.site import paths
 from vicinal.site.files import safe_name
 
@@ -58,3 +57,10 @@ def signers_in(*files: Path) -> list[str]:
 
 def trusted_signers(site: Path) -> set[str]:
     return set(signers_in(*(site / paths.DESKS).glob("*.pub")))
+
+
+def known_signers(folder: Path) -> set[str]:
+    """Of a desk's bundle, its own. Of a site's folder, those of every bundle that it has made."""
+    if (folder / paths.DESK_SIGNING_KEY).exists():
+        return {DeskKey.load(folder).signer}
+    return trusted_signers(folder).union(signers_in(*(folder / paths.DESKS).glob("*.revoked")))

@@ -44,7 +44,8 @@ def command(
 
         if everyone or {node, gateway, hub, reader} != {None}:
             raise InputError("--desk goes with no other holder")
-        bundle_desk(fetched(site)[0], desk, out)
+        if store := bundle_desk(fetched(site)[0], desk, out):
+            print(f"An empty log begins in {store}.")
         print(f"Wrote {out}. It holds secrets: copy it to the desk's machine alone.")
         send(site)
     elif not everyone:

@@ -108,6 +108,11 @@ def is_signed(site_path: Path, message: bytes, signature: bytes) -> bool:
     return _verifies(_public_key(site_path / paths.AUTHORITY), message, signature)
 
 
+def fingerprint(site_path: Path) -> str:
+    """Names the site by its authority's key, which stays when the certificate is renewed."""
+    return f"{_public_key(site_path / paths.AUTHORITY).public_numbers().x:x}"
+
+
 def is_signed_by(authority_pem: str, message: bytes, signature: bytes) -> bool:
     key = x509.load_pem_x509_certificate(authority_pem.encode()).public_key()
     return _verifies(cast(ec.EllipticCurvePublicKey, key), message, signature)
