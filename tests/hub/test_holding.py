@@ -15,10 +15,10 @@ from vicinal.gateway.inputs.settings import Field, Inputs, MqttSource
 from vicinal.hub import holding
 from vicinal.hub.exports import Exports
 from vicinal.hub.filing import Filing
-from vicinal.hub.held import decoded, encoded
+from vicinal.hub.held import Unread, decoded, encoded
 from vicinal.hub.lists import Lists, device_key
 from vicinal.hub.log import NEEDS, Entry
-from vicinal.hub.readings import Heard
+from vicinal.hub.readings import Block, Heard
 from vicinal.hub.reporting import Reporter
 
 TIMING = Timing(2, 2)
@@ -118,6 +118,17 @@ def test_the_messages_of_a_renamed_input_count_and_those_of_a_removed_one_are_ex
     assert world.means("temperature") == ({("d1", 0): 20} if counts else {})
     assert [json.loads(each["payload"])["temperature"] for each in exported(hub)] == ([] if counts else [68])
     assert is_named(world, "only in unread.jsonl") != counts and not hub.core.holding.unread.needs()
+
+
+def test_a_twins_messages_of_an_input_that_this_hub_has_yet_to_get_are_not_read_by_another():
+    world = world_of(hubs=1, inputs=inputs_of(fields=IN_F))
+    payloads = [message("d1", temperature=20, time=START_S)]
+    item = Unread(
+        "[sources.new]", "", 1, START_S, None, False, ["air/d1"], payloads, [[]], "a unit", origin="h2"
+    )
+    (hub := world.hubs["h1"]).core.holding.adopt(Block(NEEDS, encoded(item)))
+    world.run(4)
+    assert hub.core.holding.unread.needs() and not (world.nodes.results or exported(hub))
 
 
 def rename_held(disk, source):
@@ -286,6 +297,19 @@ def test_a_hub_learns_from_its_twin_that_it_has_missed_a_move_to_a_gateway(devic
     second.core.follow(lists_of(TIMING, before, (FIRST, [roster("a", {"d0", "d1", "pole-1"} - {device})])))
     world.run(3)
     assert (first.core.twin_with_a_move(first.now), second.core.twin_with_a_move(second.now)) == (twin, "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes take no relayed report from a hub")
+def test_readings_count_that_hubs_took_from_a_device_after_it_had_moved_to_a_gateway():
+    before = 0, [roster("a", ["d0", "pole-1"])]
+    world = World(lists_of(TIMING, before), hubs=1)
+    world.nodes.is_up, hub = False, world.hubs["h1"]
+    hub.post(message("pole-1", pm25=5, time=START_S), [])
+    world.run(3)
+    hub.core.follow(lists_of(TIMING, before, (FIRST, [roster("a", ["d0"])])))
+    world.nodes.is_up = True
+    world.run(4)
+    assert world.means() == {("pole-1", 0): 5}
 
 
 def account_for_all(seed):

@@ -71,6 +71,8 @@ class Holding:
         """When items really came that a tick has shown to be older than they were taken for."""
         self._heirs: list[Input] = []
         """The inputs that the last run lacked. They read the messages of inputs that have been renamed."""
+        self._past_sources: set[str] = set()
+        """The inputs that the last run had, or held messages of. A twin may have others, which are newer."""
         self.to_withhold: list[int] = []
         """The held readings that belong in uncounted.csv. Each may be read once the entry is committed."""
         self.adrift: list[tuple[int, str, tuple[int, int], int]] = []
@@ -88,11 +90,12 @@ class Holding:
         Returns the id and source of each `Undated`.
         """
         self._heirs, undated = [each for name, each in self._inputs.items() if name not in sources], []
-        self.entry.notes[SOURCES] = list(self._inputs)
+        self.entry.notes[SOURCES], self._past_sources = list(self._inputs), set(sources)
         for number, item in held:
             self._numbers = count(number + 1)
             if isinstance(item, Unread):
                 self._index(number, item)
+                self._past_sources.add(item.source)
             elif item:
                 undated.append((number, item.source))
             else:
@@ -239,14 +242,18 @@ class Holding:
     def _is_due(self, sort: Sort) -> bool:
         source = self._inputs.get(sort.source)
         if sort.is_needy:
-            return not (source and source.digest == sort.digest and sort.origin)
+            return (
+                not (source.digest == sort.digest and sort.origin)
+                if source
+                else sort.source in self._past_sources
+            )
         if source and source.digest != sort.digest and not sort.is_posted:
             return True
         return sort.lists_number != self._filing.lists.given.number
 
     def _reader_of(self, item: Unread) -> Input | None:
-        if item.source in self._inputs:
-            return self._inputs[item.source]
+        if item.source in self._inputs or item.source not in self._past_sources:
+            return self._inputs.get(item.source)
         heirs = [each for each in self._heirs if all(map(each.may_bring, set(item.topics)))]
         heirs = [each for each in heirs if each.digest == item.digest] or (heirs if item.topics[0] else [])
         return heirs[0] if len({each.digest for each in heirs}) == 1 else None
