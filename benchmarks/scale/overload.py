@@ -3,6 +3,7 @@
     python benchmarks/scale/overload.py NEW_FOLDER
 
 Each node has a core. While starved, they all share one with some busy loops. It needs Linux and five cores.
+With `--loops 0 --rivals N --kill` they are instead always near their limit, and a node's death passes that.
 """
 
 import os
@@ -46,6 +47,10 @@ def move(live: MeasuredCity, cores: Mapping[str, Sequence[int]]) -> None:
 
 def starve(live: MeasuredCity, core: Sequence[int], loops: int, starving: ExitStack) -> None:
     move(live, dict.fromkeys(live.nodes, core))
+    crowd(core, loops, starving)
+
+
+def crowd(core: Sequence[int], loops: int, starving: ExitStack) -> None:
     for _ in range(loops):
         loop = subprocess.Popen([sys.executable, "-c", "while True: pass"], start_new_session=True)
         starving.callback(starving.enter_context(loop).kill)
@@ -73,6 +78,7 @@ def main(
     starved: Annotated[int, typer.Option(help="For how many windows.")] = 7,
     loops: Annotated[int, typer.Option(help="Busy loops that share the one core.")] = 12,
     kill: Annotated[bool, typer.Option(help="Also kill a node halfway, until the cores are back.")] = False,
+    rivals: Annotated[int, typer.Option(help="Busy loops on each node's own core, to the end.")] = 0,
     drain: Annotated[int, typer.Option(help="Windows that pass before the last answers are read.")] = 0,
 ) -> None:
     interrupt_on_termination()
@@ -80,7 +86,7 @@ def main(
     story = prepare(folder, gateways, minutes, sensors_per_gateway=sensors_per_gateway, **options)
     msgspec.structs.replace(story, drain=drain).save(folder)
     tape.record(folder, sorted(Site.open(folder).plans[0].city.gateway_ids), len(usable_cores()))
-    with MeasuredCity(folder) as live, ExitStack() as starving:
+    with MeasuredCity(folder) as live, ExitStack() as starving, ExitStack() as crowding:
         story, first = live.story, live.nodes[0]
         own, others = share_cores(live.nodes, 1, usable_cores())
         live.start_light(live.gateways, others)
@@ -88,13 +94,17 @@ def main(
         live.start_clients(50, others)
         live.wait_ready(live.nodes)
         end_s = story.at_s(FIRST_STARVED + starved)
-        live.agenda.add(story.at_s(FIRST_STARVED) + 5, starve, live, own[first], loops, starving)
-        live.agenda.add(end_s + 5, starving.close)
-        live.agenda.add(end_s + 5, move, live, own)
+        for core in own.values():
+            live.agenda.add(story.start_s, crowd, core, rivals, crowding)
+        if loops:
+            live.agenda.add(story.at_s(FIRST_STARVED) + 5, starve, live, own[first], loops, starving)
+            live.agenda.add(end_s + 5, starving.close)
+            live.agenda.add(end_s + 5, move, live, own)
         if kill:
             live.agenda.add(story.at_s(FIRST_STARVED + starved // 2) + 3, live.kill_node, first)
             live.agenda.add(end_s + 6, live.restart_node, first)
         live.play()
+        crowding.close()
         ended = live.unasked_endings()
         live.kill_gateways(live.gateways)
         live.score()
