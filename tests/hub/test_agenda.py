@@ -37,6 +37,19 @@ def test_windows_that_can_never_be_stored_hold_up_no_others():
     assert sorted(work(agenda, 2, 60, fails=lambda window: window > 5)) == [*range(5)]
 
 
+def test_a_cell_that_is_back_gets_all_it_is_owed_at_once_while_another_has_long_been_down():
+    dead, sound, missed = ("n1", "n2", "n3"), ("n4", "n5", "n6"), range(CLOSED - 20, CLOSED + 1)
+    agenda, lacking = agenda_of(range(CLOSED - 400, CLOSED)), set(missed)
+    for step in range(round(40 / STEP_S)):
+        now_s = step * STEP_S
+        for task in list(iter(lambda: agenda.next_task(now_s), None)):  # noqa: B023
+            if now_s > 30:
+                lacking.discard(task.window)
+            failed = {dead, sound} if task.window in lacking else {dead}
+            agenda.done(task, True, False, 0.0, now_s, failed)
+    assert not lacking
+
+
 def test_few_tries_are_made_while_all_fail():
     agenda, tried = agenda_of(range(50)), []
     work(agenda, 0, 10, fails=lambda window: True)

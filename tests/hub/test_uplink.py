@@ -5,41 +5,48 @@ from types import SimpleNamespace
 
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
 from vicinal.core.reports.report import LIVE_FIRST, Batch, Outcome, Receipt
 from vicinal.core.sensors.hub_list import Watermark
 from vicinal.core.timing import FOREVER
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.agenda import Agenda
 from vicinal.hub.filing import Now
-from vicinal.hub.uplink import Uplink
+from vicinal.hub.uplink import HALO_S, Uplink
 
 
 class Nodes:
     names, lists = ("n1", "n2", "n3"), SimpleNamespace(number=1)
 
     def __init__(self):
-        self.watermark, self.told, self.tries = Watermark(), {}, 0
+        self.watermarks, self.told, self.tries, self.dead = {}, {}, 0, set()
         self.refusal, self.refuses_until_s = "", 0.0
 
     def is_behind(self, _):
         return False
 
     async def post(self, node, batch):
-        self.told[node], self.tries = self.watermark, self.tries + len(batch.reports)
+        if node in self.dead:
+            await asyncio.sleep(20)
+            raise Unavailable("no answer in time")
+        self.told[node], self.tries = self.watermarks.get(node), self.tries + len(batch.reports)
         await asyncio.sleep(0.01)
         if monotonic_s() < self.refuses_until_s:
             return Receipt(1.0, [Outcome.RETRY] * len(batch.reports), self.refusal, 2.0, plan=1)
         return Receipt(1.0, [Outcome.STORED] * len(batch.reports), plan=1)
 
 
-def job_of(window):
-    index = SimpleNamespace(groups=[SimpleNamespace(replicas=("n1",))])
-    return SimpleNamespace(window=window, index=index, reports={0: b"report"}, lists_number=1, unlisted=())
+def job_of(window, nodes=("n1",)):
+    """It has one report for each of these nodes' cells."""
+    index = SimpleNamespace(groups=[SimpleNamespace(replicas=(each,)) for each in nodes])
+    reports = dict.fromkeys(range(len(nodes)), b"report")
+    return SimpleNamespace(window=window, index=index, reports=reports, lists_number=1, unlisted=())
 
 
 def play(story):
     async def main():
         clock = SimpleNamespace(now=lambda: Now(1.0, True, 0.0), basis=None, hear_node=lambda *_: None)
+        clock.proved_s = lambda: 1.0
         await story(
             nodes := Nodes(), Uplink(nodes, clock, Tally(), Notices("h1"), lambda: Batch("", 0.0, []))
         )
@@ -58,7 +65,24 @@ def test_every_node_is_told_at_once_of_a_live_window_whose_reports_are_all_store
         assert (await uplink.deliver(job_of(8), is_live=True)).failed
         uplink.pass_window(8)
         await asyncio.sleep(0.1)
-        assert list(nodes.told.values()) == [Watermark(8, (7,))] * 3
+        assert nodes.told["n1"] == Watermark(8, (7,))
+
+    play(story)
+
+
+def test_a_dead_cell_delays_neither_the_watermark_nor_the_late_reports_of_another():
+    async def story(nodes, uplink):
+        nodes.dead, beats = {"n1"}, asyncio.create_task(uplink.run())
+        live = asyncio.create_task(uplink.deliver(job_of(7, ["n1", "n2"]), is_live=True))
+        await asyncio.sleep(HALO_S + 0.1)
+        assert nodes.told["n2"].finished == (7,) and "n1" not in nodes.watermarks
+        assert (await live).failed_routes == {("n1",)}
+        async with asyncio.timeout(0.1):
+            assert (await uplink.deliver(job_of(6, ["n1", "n2"]), is_live=False)).failed == {0}
+        nodes.dead = set()
+        await asyncio.sleep(25)
+        assert not (await uplink.deliver(job_of(6, ["n1", "n2"]), is_live=False)).failed
+        beats.cancel()
 
     play(story)
 

@@ -1,11 +1,12 @@
 """Says which window to report next. Decisions only, and times are by `Now.awake_s`.
 
 Live windows go first. All else that is owed goes newest first, since alerts and readers wait for the newest.
+Failures are kept by the cell that they concern, so that one which is down holds up no other's readings.
 """
 
 import math
 from bisect import bisect_left, bisect_right, insort
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ GATHER_S = 1.0
 """A closed window's late readings are gathered for this long, or for longer if its reports take long."""
 GATHER_PER_WORK = 3
 RETRY_S, RETRY_S_MAX = 1.0, 4.0
-"""After a failure, no window is tried again for the first. The one that failed backs off up to the second."""
+"""After a failed retry, that cell gets no other for the first. A window backs off up to the second."""
 STUCK_FAILURES = 10
 """So many failures of one window in a row take over half a minute."""
 OVERDUE_S = 5.0
@@ -24,12 +25,16 @@ LATE_AT_ONCE = 3
 LOOSE_MAX = 128
 """An open window's blocks are merged once it has so many loose ones."""
 
+Route = tuple[str, ...]
+"""A cell's replicas. With none, it stands for the causes that lie with no cell."""
+
 
 class Task(NamedTuple):
     window: int
     is_live: bool = False
     """Whether it has just closed, so that every group in touch is to report."""
-    is_retry: bool = False
+    retries: Route | None = None
+    """The route for which it is tried again, if it is."""
     is_copy: bool = False
     """Whether the nodes have acknowledged all its blocks to a twin, so that it seldom has a report."""
 
@@ -64,28 +69,39 @@ class _Queue:
         return next((each for each in windows if self.ripe_s[each] <= now_s and each not in barred), None)
 
 
+class _Retries(_Queue):
+    """The windows that are still owed to one route after a try."""
+
+    failures = 0
+    """How many retries in a row have failed."""
+    paused_until_s = 0.0
+
+    def next(self, last: int, barred: Collection[int], now_s: float) -> int | None:
+        """While retries fail, every other one is the longest waiting, so that a few hold up no others."""
+        if now_s < self.paused_until_s:
+            return None
+        return (self.longest_waiting if self.failures % 2 else self.newest)(last, barred, now_s)
+
+
 class Agenda:
     def __init__(self, owed: Iterable[int]) -> None:
         self.closed: int | None = None
         self._live: list[int] = []
         self._due = _Queue(owed)
         """The windows that have owed blocks which no task has tried."""
-        self._failed = _Queue()
-        """Those that are still owed after a try."""
+        self._failed = defaultdict[Route, _Retries](_Retries)
         self._copied = _Queue()
         """Those whose new blocks the nodes have acknowledged to a twin. They go last, one at a time."""
         self._failures: Counter[int] = Counter()
         """By window: how many tries in a row have left it owed."""
         self.stuck: set[int] = set()
         """The windows that have had `STUCK_FAILURES`."""
-        self._failed_retries = 0
-        """In a row, of any windows."""
         self._asked_s = 0.0
         """When it was last asked for a task."""
         self._busy: dict[int, Task] = {}
         self._loose: Counter[int] = Counter()
         """How many blocks each open window has gained since its last merge."""
-        self._retry_s, self._rested_s = 0.0, dict[int, float]()
+        self._rested_s: dict[int, float] = {}
 
     def add(self, windows: Iterable[int], now_s: float, are_stored: bool = False) -> None:
         """Each has a new block. `are_stored` says that the nodes have acknowledged those blocks already."""
@@ -116,7 +132,7 @@ class Agenda:
         return len(overdue | self._failures.keys())
 
     def is_settled(self, window: int) -> bool:
-        queues = self._due, self._failed, self._copied
+        queues = self._due, self._copied, *self._failed.values()
         return window not in self._busy and all(window not in each.ripe_s for each in queues)
 
     def forget(self, window: int) -> None:
@@ -129,7 +145,8 @@ class Agenda:
         self._asked_s = now_s
         if task := self._live_task() or self._late_task(now_s):
             self._busy[task.window] = task
-            self._failed.discard(task.window)
+            for each in self._failed.values():
+                each.discard(task.window)
             self.forget(task.window)
         return task
 
@@ -147,16 +164,13 @@ class Agenda:
         self._rested_s = {window: at_s for window, at_s in self._rested_s.items() if at_s > now_s}
         # Until a window is settled, nothing says whether it counted a copy of a reading of the one before.
         barred = self._busy.keys() | self._rested_s.keys() | {window - 1 for window in self._busy}
-        due, retry = self._due.newest(self.closed, barred, now_s), None
-        # While retries fail, they go one at a time. Every other one is then of the window that has waited
-        # longest, so that a few which can never be stored hold up no others.
-        if now_s >= self._retry_s and not (self._failed_retries and any(each.is_retry for each in others)):
-            choose = self._failed.longest_waiting if self._failed_retries % 2 else self._failed.newest
-            retry = choose(self.closed, barred, now_s)
-        if retry is not None and (due is None or retry > due):
-            return Task(retry, is_retry=True)
-        if due is not None:
-            return Task(due)
+        tasks = [] if (due := self._due.newest(self.closed, barred, now_s)) is None else [Task(due)]
+        for route, queue in self._failed.items():
+            is_probed = queue.failures and any(each.retries == route for each in others)
+            if not is_probed and (window := queue.next(self.closed, barred, now_s)) is not None:
+                tasks.append(Task(window, retries=route))
+        if tasks:
+            return max(tasks, key=lambda each: each.window)
         if any(each.is_copy for each in others):
             return None
         copied = self._copied.newest(self.closed, barred, now_s)
@@ -175,8 +189,16 @@ class Agenda:
     def merged(self, window: int) -> None:
         del self._busy[window]
 
-    def done(self, task: Task, is_owed: bool, is_outdated: bool, work_s: float, now_s: float) -> None:
-        """If it `is_outdated`, its lists have just been replaced."""
+    def done(
+        self,
+        task: Task,
+        is_owed: bool,
+        is_outdated: bool,
+        work_s: float,
+        now_s: float,
+        failed: Collection[Route] = (),
+    ) -> None:
+        """If it `is_outdated`, its lists have just been replaced. `failed` did not store their reports."""
         window = task.window
         del self._busy[window]
         if is_outdated and task.is_live:
@@ -186,8 +208,12 @@ class Agenda:
             self._due.add(window, now_s)
             return
         self._rested_s[window] = now_s + GATHER_PER_WORK * work_s
-        if task.is_retry:
-            self._failed_retries = self._failed_retries + 1 if is_owed else 0
+        owed_to = (failed or [()]) if is_owed else []
+        if task.retries is not None:
+            queue = self._failed[task.retries]
+            queue.failures = queue.failures + 1 if task.retries in owed_to else 0
+            if queue.failures:
+                queue.paused_until_s = now_s + max(RETRY_S, GATHER_PER_WORK * work_s)
         if not is_owed:
             self._failures.pop(window, None)
             self.stuck.discard(window)
@@ -195,6 +221,5 @@ class Agenda:
         self._failures[window] += 1
         if self._failures[window] >= STUCK_FAILURES:
             self.stuck.add(window)
-        self._failed.add(window, now_s + min(RETRY_S * self._failures[window], RETRY_S_MAX))
-        if task.is_retry:
-            self._retry_s = now_s + RETRY_S
+        for route in sorted(owed_to):
+            self._failed[route].add(window, now_s + min(RETRY_S * self._failures[window], RETRY_S_MAX))

@@ -64,8 +64,8 @@ class Nodes:
         self._reported_path = data_dir / "reported"
         self._has_reported = self._reported_path.exists()
         """Until it has, it names no schedule, or a new site's nodes would seem to have lost their disks."""
-        self.watermark = Watermark()
-        """It goes with every batch."""
+        self.watermarks: dict[str, Watermark] = {}
+        """By node. It goes with every batch."""
         self._take_up()
 
     @property
@@ -132,9 +132,10 @@ class Nodes:
             proof=index.proof,
         )
         encoded, acknowledged = msgspec.Raw(msgspec.msgpack.encode(batch)), list(self._acknowledged.values())
+        watermark = self.watermarks.get(node, Watermark())
         twins = frozenset(each.name for each in self._file.twins)
         delivery = Delivery(
-            encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported, self.watermark, twins
+            encoded, acknowledged, __version__, levels.SPOKEN, not self._has_reported, watermark, twins
         )
         receipt = await self._ask(node, delivery, Receipt)
         if len(receipt.outcomes) != len(batch.reports):

@@ -152,7 +152,7 @@ class Upkeep:
         is_outdated &= is_owed or bool(failed - {NO_GROUP})
         if is_outdated:
             is_outdated = await self._are_lists_replaced(job)
-        core.agenda.done(task, is_owed, is_outdated, work_s, self._now().awake_s)
+        core.agenda.done(task, is_owed, is_outdated, work_s, self._now().awake_s, result.failed_routes)
 
     async def _export_unlisted(self, job: Job) -> bool:
         if not len(job.unlisted):

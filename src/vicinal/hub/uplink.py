@@ -22,6 +22,7 @@ from vicinal.core.reports.report import (
 )
 from vicinal.core.sensors.hub_list import BEAT_S, HubLists, Watermark
 from vicinal.gateway.notices import Notices, Tally
+from vicinal.hub.agenda import Route
 from vicinal.hub.clock import HubClock
 from vicinal.hub.nodes import Nodes, ShutOut
 from vicinal.hub.reporting import Job
@@ -29,6 +30,9 @@ from vicinal.hub.reporting import Job
 HEDGE_S = 1.0
 """After this long with no answer, the next replica is asked too."""
 PATIENCE_S = 5.0
+"""A node that has given no receipt for this long is sent no late reports, until it answers another call."""
+HALO_S = 2.0
+"""A node's watermark waits this long for other cells' reports, which its estimates use."""
 LIVE_S, RETRY_GAP_S = 5.0, 0.25
 """A live window's reports are sent again for this long. Then its readings wait in the log."""
 PUT_OFF_S = 20.0
@@ -45,6 +49,8 @@ NODES_REFUSED = "reports were refused by the nodes, and are kept"
 class Delivered:
     failed: set[int] = field(default_factory=set)
     """The groups whose reports were not stored."""
+    failed_routes: set[Route] = field(default_factory=set)
+    """Their replicas."""
     stored_s: float = 0.0
     is_outdated: bool = False
     """Whether a node has other lists than the job's."""
@@ -63,6 +69,8 @@ class Uplink:
             status,
         )
         self._shunned_s: dict[str, float] = {}
+        self._unanswered_s: dict[str, float] = {}
+        """By node: when it was first called after its last receipt."""
         self._tasks = Background()
         self.heard_s = -math.inf
         """When a node last answered, by the monotonic clock."""
@@ -79,19 +87,23 @@ class Uplink:
 
     def ask_all(self) -> None:
         for node in self._nodes.names:
-            self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
+            self._ask(node)
+
+    def _ask(self, node: str) -> asyncio.Task[Receipt]:
+        return self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
 
     def pass_window(self, window: int) -> None:
-        """Sets `Watermark.passed`, and tells the nodes unless they know that the window is finished."""
-        if window != (old := self._nodes.watermark).passed:
-            self._nodes.watermark = Watermark(window, old.finished)
-            if window not in old.finished:
-                self.ask_all()
+        """Sets `Watermark.passed`, and tells the nodes that do not know the window to be finished."""
+        for node in self._nodes.names:
+            if window != (old := self._nodes.watermarks.get(node, Watermark())).passed:
+                self._nodes.watermarks[node] = Watermark(window, old.finished)
+                if window not in old.finished:
+                    self._ask(node)
 
-    def _finish_window(self, window: int) -> None:
-        old = self._nodes.watermark
-        self._nodes.watermark = Watermark(old.passed, (*old.finished, window)[-FINISHED_TOLD:])
-        self.ask_all()
+    def _finish_window(self, node: str, window: int) -> None:
+        if window not in (old := self._nodes.watermarks.get(node, Watermark())).finished:
+            self._nodes.watermarks[node] = Watermark(old.passed, (*old.finished, window)[-FINISHED_TOLD:])
+            self._ask(node)
 
     async def refresh(self) -> HubLists:
         """Waits for a node that is `ahead`, and takes up its lists. Raises `Unavailable`."""
@@ -112,7 +124,7 @@ class Uplink:
             while True:
                 for node in self._nodes.names:
                     if node not in asking or asking[node].done():
-                        asking[node] = self._tasks.attempt(self._post(node, [], self._nodes.lists.number))
+                        asking[node] = self._ask(node)
                     is_eager = not self._clock.proved_s() or self.heard_s < monotonic_s() - BEAT_S
                     await asyncio.sleep(EAGER_BEAT_S if is_eager else BEAT_S / len(self._nodes.names))
         finally:
@@ -125,6 +137,7 @@ class Uplink:
         batch = msgspec.structs.replace(
             self._status(), sent_s=sent_s, reports=reports, plan=number, steady=now.is_proved
         )
+        self._unanswered_s.setdefault(node, monotonic_s())
         try:
             receipt = await self._nodes.post(node, batch)
         except Unavailable as error:
@@ -134,6 +147,7 @@ class Uplink:
             raise
         took_s, self.heard_s = time.monotonic() - began_s, monotonic_s()
         self.is_shut_out = False
+        self._unanswered_s.pop(node, None)
         self._clock.now()
         if basis is self._clock.basis and node in names:
             self._clock.hear_node(names.index(node), len(names), sent_s, took_s, receipt)
@@ -159,13 +173,33 @@ class Uplink:
         result = Delivered(set(job.reports))
         batches = list(_batches(job)) or ([(tuple(self._nodes.names), [])] if len(job.unlisted) else [])
         until_s = monotonic_s() + (LIVE_S if is_live else 0.0)
-        await asyncio.gather(*(self._deliver(job, *each, until_s, result) for each in batches))
-        if is_live and not result.failed:
-            self._finish_window(job.window)
+        if not is_live:
+            batches = [(tuple(filter(self._answers, replicas)), groups) for replicas, groups in batches]
+        async with Background() as tasks:
+            sends = [tasks.attempt(self._deliver(job, *each, until_s, result)) for each in batches]
+            if is_live:
+                await self._finish(job, sends, result)
+            await asyncio.gather(*sends)
+        result.failed_routes = _routes_of(job, result.failed)
         return result
 
+    def _answers(self, node: str) -> bool:
+        return monotonic_s() < self._unanswered_s.get(node, math.inf) + PATIENCE_S
+
+    async def _finish(self, job: Job, sends: list[asyncio.Task[None]], result: Delivered) -> None:
+        """Tells each node once its own cells' reports are stored, so that a dead cell delays no other."""
+        pending = (await asyncio.wait(sends, timeout=HALO_S))[1] if sends else set()
+        while True:
+            owed = set[str]().union(*_routes_of(job, result.failed))
+            for node in self._nodes.names:
+                if node not in owed and not (result.is_outdated and owed):
+                    self._finish_window(node, job.window)
+            if not pending:
+                return
+            pending = (await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED))[1]
+
     async def _deliver(
-        self, job: Job, replicas: tuple[str, ...], groups: list[int], until_s: float, result: Delivered
+        self, job: Job, replicas: Route, groups: list[int], until_s: float, result: Delivered
     ) -> None:
         async def ask(node: str) -> Receipt:
             own = [group for group in groups if group in result.failed]
@@ -181,7 +215,7 @@ class Uplink:
             return result.is_outdated or Outcome.RETRY not in receipt.outcomes
 
         began_s = monotonic_s()
-        while self._clock.now().is_proved:
+        while replicas and self._clock.now().is_proved:
             now_s, gap_s = monotonic_s(), RETRY_GAP_S
             attempts = [
                 partial(ask, node)
@@ -215,8 +249,12 @@ class Uplink:
             self._tally.losses.add(NODES_REFUSED, receipt.detail, refused)
 
 
-def _batches(job: Job) -> Iterator[tuple[tuple[str, ...], list[int]]]:
-    by_replicas = defaultdict[tuple[str, ...], list[int]](list)
+def _routes_of(job: Job, groups: set[int]) -> set[Route]:
+    return {job.index.groups[each].replicas for each in groups}
+
+
+def _batches(job: Job) -> Iterator[tuple[Route, list[int]]]:
+    by_replicas = defaultdict[Route, list[int]](list)
     for group in job.reports:
         by_replicas[job.index.groups[group].replicas].append(group)
     for replicas, groups in by_replicas.items():
