@@ -44,6 +44,7 @@ class Shape:
             **{"window_s": 60, "windows": 12} if chance.random() < 0.1 and not archive else {},
             mixed=chance.random() < 0.4 and not upgrade,
             old_level=chance.choice((1, 2, 3, 4)),
+            large=chance.random() < 0.25 and not upgrade,
         )
         return replace(shape, archive=False) if old_release and shape.old_level == 1 else shape
 
