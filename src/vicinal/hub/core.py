@@ -277,7 +277,13 @@ class HubCore:
         return self.state
 
     def _close(self, now: Now) -> None:
-        """A thin report would end the nodes' wait, so some hub must have read past the close."""
+        """A thin report would end the nodes' wait, so some hub must have read past the close.
+
+        After a start, this hub must also have the recent readings of every twin that is in touch.
+        """
+        present = [each for each in self.twins.values() if each.is_present(now.awake_s)]
+        if self.agenda.closed is None and not all(each.current(now.awake_s) for each in present):
+            return
         states = (each.current(now.awake_s) for each in self.twins.values())
         reached_s = [self.state.reached_s, *(each.reached_s for each in states if each)]
         until_s = max(
