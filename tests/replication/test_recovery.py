@@ -232,7 +232,8 @@ def test_one_report_from_before_the_site_began_publishes_only_its_own_window():
     play(story)
 
 
-def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retraction():
+@pytest.mark.parametrize("seed", range(8))
+def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retraction(seed):
     async def story(world, one, other, down):
         down.crash()
         first = TIMING.window_at(true_s()) + 100
@@ -242,10 +243,15 @@ def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retracti
                 host.clock.timeline, retractions=(Retraction(first + late, first + 999, 1000),)
             )
             host.boot()
-        await asyncio.sleep(5)
+        for _ in range(5):
+            await asyncio.sleep(1)
+            for host in one, other:
+                if host.clock.restart_due:  # It answers no peer until then, so its node starts again.
+                    host.crash()
+                    host.boot()
         assert [len(host.clock.timeline.retractions) for host in (one, other)] == [2, 2]
 
-    play(story)
+    play(story, seed)
 
 
 @pytest.mark.parametrize(
