@@ -281,8 +281,8 @@ class HubCore:
 
         After a start, this hub must also have the recent readings of every twin that is in touch.
         """
-        present = [each for each in self.twins.values() if each.is_present(now.awake_s)]
-        if self.agenda.closed is None and not all(each.current(now.awake_s) for each in present):
+        in_touch = [each for each in self.twins.values() if each.is_present(now.awake_s)]
+        if self.agenda.closed is None and not all(each.current(now.awake_s) for each in in_touch):
             return
         states = (each.current(now.awake_s) for each in self.twins.values())
         reached_s = [self.state.reached_s, *(each.reached_s for each in states if each)]
