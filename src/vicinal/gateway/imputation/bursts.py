@@ -32,7 +32,7 @@ class Bursts(NamedTuple):
         before, own, after = (values[at : at + len(values) - 2][sensor[:-2] == sensor[2:]] for at in range(3))
         if not len(loud := (own - (before + after) / 2)[own - np.maximum(before, after) > BURST_DB]):
             return cls()
-        return cls(len(loud) / len(own), float(np.quantile(loud, LOUDER)))
+        return cls(len(loud) / len(own), float(np.sort(loud)[int(LOUDER * len(loud))]))
 
     def sds(self, series: Floats, missed: Ints, readings: int) -> tuple[Floats, Floats]:
         """The room for the average and the Leq of sensors with these readings, which lack so many."""
