@@ -12,6 +12,7 @@ from scipy.spatial.distance import cdist
 
 from vicinal.core.quantities.kinds import Kind
 from vicinal.quality.air import AirTable
+from vicinal.quality.correction import Stations
 from vicinal.quality.days import HOURS, Day, Network
 from vicinal.quality.devices import DRIFTING
 from vicinal.quality.drift import DriftCheck
@@ -38,7 +39,7 @@ def score_air(network: Network, days: list[Day], teachers: int, rng: np.random.G
     hours, first_s, found = np.concatenate([day.mean for day in days]), days[0].start_s, []
     choices = list(itertools.combinations(np.unique(beside[beside >= 0]).tolist(), teachers))
     for chosen in rng.permutation(choices)[:DRAWS]:
-        air = AirTable(network, np.isin(np.arange(len(network)), chosen), {}, ())
+        air = AirTable(Stations.of(network, np.isin(np.arange(len(network)), chosen)), {}, ())
         untaught = cdist(network.xyz_m(sensors), network.xyz_m(chosen)).min(axis=1) > SAME_SPOT_M
         truth_of = np.full(len(network), -1)
         truth_of[sensors[untaught]] = beside[untaught]

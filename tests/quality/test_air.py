@@ -9,7 +9,8 @@ from tests.api.rig import START_S, Rig
 from tests.archive.past import vicinal
 from tests.quality.town import CHEAP, HYGROMETERS, REFERENCES, SENSORS, STATIONS, Town
 from vicinal.core.timing import HOUR_S, Timing
-from vicinal.quality.air import AirTable, Correction
+from vicinal.quality.air import AirTable
+from vicinal.quality.correction import Correction, Stations
 from vicinal.quality.screens import LEVEL_DAYS
 
 LEARNED = slice(31 * 24, None)
@@ -20,7 +21,9 @@ pytestmark = pytest.mark.filterwarnings("error")
 def corrected(town, stations=STATIONS, models=None):
     """The mean, the ends of the bound and the reason, each as (hours, sensors)."""
     named = np.isin(town.network.ids.to_pylist(), [f"R{at}" for at in range(stations)])
-    table = pa.concat_tables(map(AirTable(town.network, named, models or {}, ()).day, town.days()))
+    table = pa.concat_tables(
+        map(AirTable(Stations.of(town.network, named), models or {}, ()).day, town.days())
+    )
     rows = {name: table[name].to_numpy() for name in table.column_names}
     cheap = np.array([name[0] == "s" for name in rows["sensor_id"]])
     order = np.lexsort([[int(name[1:]) for name in rows["sensor_id"][cheap]], rows["time"][cheap]])
@@ -160,7 +163,7 @@ def test_skimming_the_earlier_days_changes_no_answer():
     town = Town.make(4, days=50)
     town.readings[20 * 24 :, [1, 7]] *= 1.6, 4
     (*days, last), is_station = town.days(), town.network.is_evidence
-    whole, skimming = (Correction(town.network, is_station, {}) for _ in range(2))
+    whole, skimming = (Correction(Stations.of(town.network, is_station), {}) for _ in range(2))
     for number, day in enumerate(days):
         whole.day(day)
         (skimming.skim if number < len(days) - LEVEL_DAYS else skimming.day)(day)

@@ -196,4 +196,4 @@ def test_a_repeated_row_counts_once_and_a_conflicting_one_not_at_all(tmp_path, m
         recorded(tmp_path / name, {"a": "", "b": ""}, rows).days(None)
         for name, rows in (("once", once), ("again", again))
     )
-    np.testing.assert_array_equal(found[1:4], expected[1:4])
+    np.testing.assert_array_equal(*([day.mean, day.heard, day.due] for day in (found, expected)))

@@ -52,7 +52,9 @@ class Town:
 
     def days(self):
         for number, mean in enumerate(self.readings.reshape(-1, 24, len(self.network))):
-            yield Day(START_S + 86_400 * number, mean, 1.0 * ~np.isnan(mean), np.ones_like(mean))
+            yield Day(
+                START_S + 86_400 * number, self.network, mean, 1.0 * ~np.isnan(mean), np.ones_like(mean)
+            )
 
     def record(self, folder):
         """Writes it as a recording of hourly means."""

@@ -7,11 +7,14 @@ import math
 import os
 import subprocess
 import sys
+import threading
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
+from urllib.error import HTTPError
 from urllib.parse import urlencode
+from urllib.request import urlopen
 
 import pyarrow.parquet as pq
 import pytest
@@ -26,7 +29,10 @@ from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.desk import jobs, reads
 from vicinal.desk.jobs import Jobs
-from vicinal.validated import manifest
+from vicinal.opendata import settings, shelf
+from vicinal.opendata.publisher import Publisher
+from vicinal.quality.source import Published
+from vicinal.validated import currency, files, manifest
 from vicinal.validated.files import ValidatedFiles
 
 CITY = small_city()
@@ -79,7 +85,9 @@ def office(tmp_path):
             def get(path, **query):
                 return call(f"{url}{path}?{urlencode(query, doseq=True)}", provider.token())
 
-            yield SimpleNamespace(rig=rig, desk=desk, jobs=own, amend=amend, get=get, out=tmp_path / "open")
+            yield SimpleNamespace(
+                rig=rig, desk=desk, jobs=own, amend=amend, get=get, url=url, out=tmp_path / "open"
+            )
 
 
 def agree(rows, expected):
@@ -134,8 +142,8 @@ def from_csv(text):
 
 def check_open_data(out, hours):
     agree(list(sites.rows_in(out).values()), hours)
-    files = sorted(out.glob("days/*.csv"))
-    agree([row for file in files for row in from_csv(file.read_bytes().decode("utf-8-sig"))], hours)
+    paths = sorted(out.glob("days/*.csv"))
+    agree([row for file in paths for row in from_csv(file.read_bytes().decode("utf-8-sig"))], hours)
     features = json.loads((out / "latest.geojson").read_bytes())["features"]
     last = {key: value for key, value in starting(hours, max(hours)[0]).items() if key[1] == "sensor"}
     agree([{"scope": "sensor"} | each["properties"] for each in features], last)
@@ -248,6 +256,61 @@ def test_no_reader_gets_hours_that_lack_an_amendment_and_a_kill_leaves_whole_day
     office.jobs.validate()
     assert voided() == 9 and len(store.sizes(manifest.FOLDER)) == 3
     assert office.get("/v1/validated", step="day", tz="Asia/Kolkata", **during(0, 51))[0] == 400
+
+
+def test_readers_fail_once_the_desk_has_stopped_and_the_nodes_have_more(office, monkeypatch):
+    monkeypatch.setattr(reads, "PATIENCE_S", 0)
+    monkeypatch.setattr(files, "PATIENCE_S", 0)
+    office.jobs.validate()
+    monkeypatch.setattr(currency, "TRUSTED_S", 0)
+    assert ValidatedFiles.open(site := office.rig.site.path).stamps
+    office.rig.publish(range(END, END + HOUR))
+    with pytest.raises(Unavailable, match="behind the nodes"):
+        ValidatedFiles.open(site)
+    assert [office.get("/v1/validated", **during(0, end))[0] for end in (48, 52)] == [200, 503]
+    monkeypatch.setattr(currency, "TRUSTED_S", 3600)
+    assert ValidatedFiles.open(site).stamps
+
+
+def test_a_void_during_a_run_of_publish_leaves_the_open_data_once_it_is_undone(office):
+    def publish(hours):
+        folder, chosen = office.rig.site.path, settings.PublishSettings()
+        with shelf.opened(str(office.out), folder, chosen) as store:
+            Publisher(folder, chosen, Published(office.desk.client)).publish(hours, store, lambda *_: None)
+        return sites.rows_in(office.out)[START_S + 9 * HOUR_S, "sensor", "s10", "pm25"]["amended"]
+
+    office.jobs.validate()
+    early = ValidatedFiles(office.desk.book)
+    office.amend(AMENDMENTS[0], "mistake")
+    office.jobs.validate()
+    assert publish(early) == "void"
+    office.amend({"action": "undo", "key": "mistake"})
+    office.jobs.validate()
+    assert publish(ValidatedFiles(office.desk.book)) is None
+
+
+def test_a_job_that_keeps_failing_is_unhealthy_until_it_succeeds(monkeypatch):
+    monkeypatch.setattr(jobs, "FAILING_S", 0.05)
+    monkeypatch.setattr(jobs, "RETRY_S", 0.01)
+    mended = threading.Event()
+
+    def work():
+        if not mended.is_set():
+            raise Unavailable("no node answers")
+
+    (job := jobs.Job("the files", work, 3600)).start()
+    until(lambda: job.is_unhealthy)
+    assert not job.keeps_up
+    mended.set()
+    until(lambda: job.keeps_up)
+
+
+def test_the_desks_probe_names_a_job_that_keeps_failing(office, monkeypatch):
+    assert urlopen(f"{office.url}/healthz").status == 200
+    monkeypatch.setattr(jobs.Job, "is_unhealthy", property(lambda job: job.what == "the open data"))
+    with pytest.raises(HTTPError, match="503") as refusal:
+        urlopen(f"{office.url}/healthz")
+    assert b"the open data" in refusal.value.read()
 
 
 def test_the_desk_lists_silent_devices_apart_from_silent_gateways(office):

@@ -1,11 +1,13 @@
 """The desk's reads of what its jobs have made. Every call blocks."""
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from vicinal.client.client import Client
 from vicinal.core.dates.zones import zone_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S
@@ -15,13 +17,14 @@ from vicinal.recording.tables.times import format_time
 from vicinal.results.silence import has_silent_gateway, is_silent
 from vicinal.schema.limits import IDS_MAX
 from vicinal.schema.text import number, one_of, time_s
+from vicinal.validated.currency import lag_behind
 from vicinal.validated.files import SCOPES, STEPS, Choice, ValidatedFiles
 
 DAYS_MAX = 31
 PATIENCE_S = 5.0
 
 
-def validated(book: Logbook, query: Mapping[str, str], ids: Sequence[str]) -> dict[str, Any]:
+def validated(book: Logbook, client: Client, query: Mapping[str, str], ids: Sequence[str]) -> dict[str, Any]:
     _check_names(query, "from", "to", "tz", "step", "scope", "kind", "id")
     zone = zone_of(query.get("tz", "UTC"))
     start_s, end_s = (time_s(query.get(side, ""), side, zone) for side in ("from", "to"))
@@ -31,7 +34,9 @@ def validated(book: Logbook, query: Mapping[str, str], ids: Sequence[str]) -> di
     if len(ids) > IDS_MAX or (scope == "sensor" and not ids):
         raise InputError(f"name 1 to {IDS_MAX} with id; `vicinal export --validated` gives all sensors")
     choice = Choice([scope], query["kind"].split(",") if "kind" in query else (), ids)
-    step, files = one_of("step", query.get("step"), STEPS), ValidatedFiles(book, PATIENCE_S, choice)
+    step = one_of("step", query.get("step"), STEPS)
+    lag = partial(lag_behind, client, end_s=end_s + DAY_S if step == "day" else end_s)
+    files = ValidatedFiles(book, PATIENCE_S, choice, lag)
     return {
         "results": [row for rows in files.periods(start_s, end_s, step, zone) for row in plain_rows(rows)]
     }

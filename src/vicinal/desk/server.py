@@ -55,7 +55,7 @@ def application(desk: Desk, jobs: Jobs | None = None) -> web.Application:
         *pages.ROUTES,
     ]
     app.add_routes(web.route(method, path, partial(guarded, handler)) for method, path, handler in routes)
-    app.add_routes([web.get("/healthz", _alive)])
+    app.add_routes([web.get("/healthz", partial(_health, jobs))])
     return app
 
 
@@ -93,7 +93,10 @@ def json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
-async def _alive(_: web.Request) -> web.Response:
+async def _health(jobs: Jobs | None, _: web.Request) -> web.Response:
+    """Anyone may ask, so the causes are only in the log."""
+    if jobs and (failing := jobs.failing()):
+        return web.Response(status=503, text=f"cannot update {' or '.join(failing)}; see the desk's log\n")
     return web.Response(text="ok\n")
 
 
@@ -134,7 +137,9 @@ async def _acknowledgements(desk: Desk, _: User, request: web.Request) -> web.Re
 
 async def _validated(desk: Desk, _: User, request: web.Request) -> web.Response:
     query = request.query
-    return json_response(await asyncio.to_thread(reads.validated, desk.book, query, query.getall("id", ())))
+    return json_response(
+        await asyncio.to_thread(reads.validated, desk.book, desk.client, query, query.getall("id", ()))
+    )
 
 
 async def _devices(jobs: Jobs | None, desk: Desk, _: User, request: web.Request) -> web.Response:

@@ -49,4 +49,7 @@ class Hours(Protocol):
         """The days to be written, in order, given the stamps under which days were written before."""
 
     def read(self, days: Sequence[int]) -> Iterator[pa.Table]:
-        """Each one's rows, in `SCHEMA`. They are at least as new as its stamp."""
+        """Each one's rows, in `SCHEMA`. They are at least as new as its stamp.
+
+        A stamp that can come back, as after an undo, is that of the very rows once they are read.
+        """

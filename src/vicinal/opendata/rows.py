@@ -1,8 +1,7 @@
 """Turns a day's tables of hours into the open data's rows."""
 
 import itertools
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -10,25 +9,21 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.client.client import Client
+from vicinal.client.past_lists import LISTED, PastLists
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
-from vicinal.core.timing import FOREVER, HOUR_S, Timing
+from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.opendata.hours import SCHEMA
-from vicinal.quality.air import DayAir
 from vicinal.quality.calibration import REASONS
-from vicinal.quality.days import HOURS, Network
+from vicinal.quality.correction import DayAir
+from vicinal.quality.days import HOURS
 from vicinal.results.capture import CAPTURE_MIN
 from vicinal.results.hour_table import HourTable
-from vicinal.results.periods import windows_of
-from vicinal.schema.cells import Cells, CellSensors
+from vicinal.schema.cells import Cells
 
 STATUSES = pa.array(["exact", "partial", "unknown"])
-RETIRED, TOO_FEW = "retired", "too_few_sensors"
-_LISTED = pa.schema(
-    dict.fromkeys(("id", "kind", "district", "role"), pa.string())
-    | dict.fromkeys(("lat", "lon"), pa.float64())
-)
+TOO_FEW = "too_few_sensors"
+AIR = "air_mean", "air_lo", "air_hi"
 
 
 class _Grid(NamedTuple):
@@ -40,14 +35,13 @@ class _Grid(NamedTuple):
 
 
 class RowMaker:
-    def __init__(self, client: Client, site: Cells, network: Network) -> None:
-        self._client, self._site, self._network = client, site, network
-        self._timing = Timing(site.window_s, site.period_s)
-        self._list = lru_cache((HOURS + 1) * len(site.cells))(self._fetch_list)
+    def __init__(self, site: Cells, lists: PastLists, corrected: Container[int]) -> None:
+        """`corrected` has the codes of the kinds that reference stations correct."""
+        self._site, self._lists, self._corrected = site, lists, corrected
 
     def rows(self, day_s: int, tables: Sequence[HourTable], air: DayAir | None) -> pa.Table:
-        parts = [SCHEMA.empty_table()]
-        for scope, kind in itertools.product(("district", "sensor"), self._site.kinds):
+        parts: dict[tuple[str, str], pa.Table] = {}
+        for scope, kind in itertools.product(("sensor", "district"), self._site.kinds):
             if own := [table for table in tables if (table.scope, table.kind) == (scope, kind.name)]:
                 grid = _grid(day_s, own)
                 hour: Ints
@@ -57,23 +51,30 @@ class RowMaker:
                 if scope == "sensor":
                     hour, owner, where = self._located(day_s, kind, grid.ids, hour, owner)
                 columns = _results(scope, kind, grid, day_s, hour, owner) | where
-                if air and kind.code in air.kinds:
-                    columns |= self._air(scope, kind, grid.ids, air, hour, owner)
+                if air and kind.code in self._corrected:
+                    if scope == "sensor":
+                        columns |= _sensors_air(air, hour, air.network.rows_of(kind.code, grid.ids)[owner])
+                    else:
+                        sensors = parts.get(("sensor", kind.name), SCHEMA.empty_table())
+                        columns |= _districts_air(sensors, day_s, grid.ids, hour, owner)
                 whole = [columns.get(field.name, pa.nulls(len(hour), field.type)) for field in SCHEMA]
-                parts.append(pa.table(whole, SCHEMA))
-        return pa.concat_tables(parts)
+                parts[scope, kind.name] = pa.table(whole, SCHEMA)
+        districts_first = sorted(parts, key=lambda key: key[0] == "sensor")
+        return pa.concat_tables([SCHEMA.empty_table(), *(parts[key] for key in districts_first)])
 
     def _located(
         self, day_s: int, kind: KindSpec, ids: pa.Array, hour: Ints, owner: Ints
     ) -> tuple[Ints, Ints, dict[str, pa.Array]]:
         """Keeps the rows of sensors that were listed in their hour, each as its first list then had it."""
-        entry, lists = np.full((HOURS, len(ids)), -1), [_LISTED.empty_table()]
-        for cell, number, hours in self._lists_of(day_s):
-            listed = self._list(cell, number).filter(pc.field("kind") == kind.name)
-            found = pc.index_in(ids, listed["id"]).fill_null(-1).to_numpy()
-            entry[hours] = np.where(
-                (entry[hours] < 0) & (found >= 0), found + sum(map(len, lists)), entry[hours]
+        entry, lists = np.full((HOURS, len(ids)), -1), [LISTED.empty_table()]
+        for listing in sorted(self._lists.during(day_s, day_s + DAY_S), key=lambda each: each.first_window):
+            first, last = (
+                (window * self._site.window_s - day_s) // HOUR_S
+                for window in (listing.first_window, listing.end_window - 1)
             )
+            listed, own = listing.sensors.filter(pc.field("kind") == kind.name), entry[first : last + 1]
+            found = pc.index_in(ids, listed["id"]).fill_null(-1).to_numpy()
+            own[:] = np.where((own < 0) & (found >= 0), found + sum(map(len, lists)), own)
             lists.append(listed)
         kept = entry[hour, owner] >= 0
         rows = (
@@ -85,51 +86,35 @@ class RowMaker:
             dict(zip(("district_id", "role", "lat", "lon"), rows.columns, strict=True)),
         )
 
-    def _lists_of(self, day_s: int) -> Iterator[tuple[str, int, Ints]]:
-        """Each cell's lists that were in force during the day, oldest first, with their hours."""
-        starts_s = range(day_s, day_s + HOURS * HOUR_S, HOUR_S)
-        first, end = np.array([windows_of(self._timing, (at_s, at_s + HOUR_S)) for at_s in starts_s]).T
-        for cell in self._site.cells:
-            edges = [cell.first_window, *cell.sensor_lists_from[1:], cell.end_window or FOREVER]
-            for number, (since, until) in zip(cell.sensor_lists, itertools.pairwise(edges), strict=False):
-                if len(hours := np.flatnonzero(np.maximum(first, since) < np.minimum(end, until))):
-                    yield cell.id, number, hours
 
-    def _fetch_list(self, cell: str, number: int) -> pa.Table:
-        body = self._client.transport.get(f"/v1/cells/{cell}?configuration={number}").body
-        sensors = msgspec.json.decode(body, type=CellSensors).sensors
-        sensors.role = sensors.role or ["member"] * len(sensors.id)
-        return pa.table([getattr(sensors, name) for name in _LISTED.names], _LISTED)
+def hours_of(rows: pa.Table, day_s: int) -> Ints:
+    """Which of the day's hours each row is for."""
+    return np.asarray((rows["window_start"].cast(pa.int64()).to_numpy() // 1000 - day_s) // HOUR_S)
 
-    def _air(
-        self, scope: str, kind: KindSpec, ids: pa.Array, air: DayAir, hour: Ints, owner: Ints
-    ) -> dict[str, pa.Array]:
-        if scope == "sensor":
-            row = self._network.rows_of(kind.code, ids)[owner]
-            values = np.where(row >= 0, air.values[:, hour, row], np.nan)
-            reason = pa.array([*REASONS, RETIRED]).take(
-                np.where(row >= 0, air.reason[hour, row], len(REASONS))
-            )
-        else:
-            values = self._district_air(kind, ids, air)[:, hour, owner]
-            reason = pa.array([None, TOO_FEW]).take(np.isnan(values[0]).astype(int))
-        return dict(zip(("air_mean", "air_lo", "air_hi"), map(figures, values), strict=True)) | {
-            "air_reason": reason
-        }
 
-    def _district_air(self, kind: KindSpec, ids: pa.Array, air: DayAir) -> Floats:
-        """(3, HOURS, ids): the means of the members' values and of their bounds' ends, if enough have one."""
-        network = self._network
-        members = np.flatnonzero((network.kind == kind.code) & ~network.is_evidence)
-        district = pc.index_in(network.district.take(members), ids).fill_null(len(ids)).to_numpy()
+def _sensors_air(air: DayAir, hour: Ints, row: Ints) -> dict[str, pa.Array]:
+    columns = dict(zip(AIR, map(figures, air.values[:, hour, row]), strict=True))
+    return columns | {"air_reason": pa.array(REASONS).take(air.reason[hour, row])}
 
-        def sums(values: Floats) -> Floats:
-            return np.array([np.bincount(district, each, len(ids) + 1)[:-1] for each in values])
 
-        known = sums(~np.isnan(air.values[0][:, members]))
-        enough = known >= np.maximum(CAPTURE_MIN * np.bincount(district, None, len(ids) + 1)[:-1], 1)
-        totals = np.array([sums(np.nan_to_num(each[:, members])) for each in air.values])
-        return np.asarray(totals / np.where(enough, known, np.nan))
+def _districts_air(
+    sensors: pa.Table, day_s: int, ids: pa.Array, hour: Ints, owner: Ints
+) -> dict[str, pa.Array]:
+    """The means of the values and bounds of each hour's own members, if enough of them have one."""
+    members = sensors.select(["window_start", "district_id", *AIR]).filter(
+        pc.equal(sensors["role"], "member")
+    )
+    district = pc.index_in(members["district_id"], ids).fill_null(len(ids)).to_numpy()
+    group, values = district * HOURS + hours_of(members, day_s), [members[name].to_numpy() for name in AIR]
+
+    def sums(each: Floats | None) -> Floats:
+        return np.asarray(np.bincount(group, each, (len(ids) + 1) * HOURS)[owner * HOURS + hour])
+
+    known = sums(~np.isnan(values[0]))
+    enough = known >= np.maximum(CAPTURE_MIN * sums(None), 1)
+    means = (figures(sums(np.nan_to_num(each)) / np.where(enough, known, np.nan)) for each in values)
+    reason = pa.array([TOO_FEW, None]).take(enough.astype(int))
+    return dict(zip(AIR, means, strict=True)) | {"air_reason": reason}
 
 
 def _grid(day_s: int, tables: Sequence[HourTable]) -> _Grid:

@@ -19,7 +19,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import KindSpec
 from vicinal.quality.days import HOURS
 from vicinal.quality.neighbours import ALL, SAME_SPOT_M, columns, mean, median, nearest
-from vicinal.quality.screens import Screen, Trailing
+from vicinal.quality.screens import Screen, Trailing, carried
 
 UNIT = "µg/m³"
 FLOOR = 5.0
@@ -87,7 +87,7 @@ class Calibration:
         self._near = nearest(stations_m, sensors_m, STATIONS)
         self._near_others = nearest(stations_m, stations_m, STATIONS, SAME_SPOT_M)
         self._others = (cdist(stations_m, stations_m) > SAME_SPOT_M).astype(float)
-        self._sums = np.zeros((len(stations_m), len(RIDGE) + 1, len(RIDGE) + 1))
+        self._sums: Floats = np.zeros((len(stations_m), len(RIDGE) + 1, len(RIDGE) + 1))
         """Each station's weighted sums of squares, of the terms and its own values."""
         self._stations_off = Trailing()
         self._stations_before = np.full((STUCK_HOURS - 1, len(stations_m)), np.nan)
@@ -96,6 +96,20 @@ class Calibration:
         self._highest = deque([0.0], maxlen=BOUND_DAYS)
         self._days = 0
         """Since the first that taught anything."""
+
+    def take_over(self, earlier: "Calibration", sensors: Ints, stations: Ints) -> None:
+        """Keeps what it has learned. Each sensor and station has its earlier place, or -1 if it is new."""
+        self._screen.take_over(earlier._screen, sensors)
+        self._teachers_screen.take_over(earlier._teachers_screen, sensors)
+        self._sums = carried(earlier._sums.T, stations, 0).T
+        self._stations_off = earlier._stations_off.reordered(stations)
+        self._stations_before = carried(earlier._stations_before, stations)
+        self._taught_hours = deque((carried(each, stations, 0) for each in earlier._taught_hours), BOUND_DAYS)
+        self._errors, self._highest, self._days = earlier._errors, earlier._highest, earlier._days
+
+    def has_taught(self) -> Bools:
+        """Which stations have, in the days that the bounds rest on."""
+        return np.asarray(np.sum(self._taught_hours, axis=0) > 0)
 
     def day(self, readings: Floats, humidity: Floats, stations: Floats) -> Air:
         """Answers for the next day, and then learns from it."""

@@ -1,5 +1,6 @@
 """A network's hourly readings, a day at a time, from a recording or from a site's nodes."""
 
+import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -56,9 +57,11 @@ class Network:
 
     @classmethod
     def of_site(cls, site: Cells, listed: pa.Table) -> "Network":
-        """`listed` is what `Client.sensors` gives."""
+        """`listed` is what `Client.sensors` gives, or a past list, which names no gateways."""
         names = pa.array([kind.name for kind in site.kinds])
         codes = np.array([kind.code for kind in site.kinds])[pc.index_in(listed["kind"], names).to_numpy()]
+        if "gateway" not in listed.column_names:
+            listed = listed.append_column("gateway", pa.nulls(len(listed), pa.string()))
         ids, districts, gateways = (listed[name].combine_chunks() for name in ("id", "district", "gateway"))
         is_evidence = pc.equal(listed["role"], "evidence").to_numpy()
         lat, lon = (listed[name].to_numpy() for name in ("lat", "lon"))
@@ -67,7 +70,7 @@ class Network:
     def __len__(self) -> int:
         return len(self.kind)
 
-    def xyz_m(self, rows: Ints) -> Floats:
+    def xyz_m(self, rows: Ints | slice) -> Floats:
         """Positions in space, since no flat map keeps distances across a country."""
         lat, lon = np.radians(self.lat[rows]), np.radians(self.lon[rows])
         return np.asarray(
@@ -84,11 +87,29 @@ class Network:
         own = np.flatnonzero(self.kind == code)
         return np.asarray(np.append(own, -1)[pc.index_in(ids, self.ids.take(own)).fill_null(-1).to_numpy()])
 
+    def rows_in(self, other: "Network") -> Ints:
+        """Where the other has each of these sensors, or -1."""
+        found = np.full(len(self), -1)
+        for code in np.unique(self.kind).tolist():
+            own = np.flatnonzero(self.kind == code)
+            found[own] = other.rows_of(code, self.ids.take(own))
+        return found
+
+
+class Edits(NamedTuple):
+    """(hours, sensors): the hours that end after an edit during the day has changed a sensor."""
+
+    placed: Bools
+    """It was added, or moved to another spot. An added sensor has this in every hour."""
+    regrouped: Bools
+    """It has another district or role."""
+
 
 class Day(NamedTuple):
     """A day of UTC. Arrays are (hours, sensors)."""
 
     start_s: int
+    network: Network
     mean: Floats
     """Of the readings that came. NaN if they were too few."""
     heard: Floats
@@ -99,6 +120,8 @@ class Day(NamedTuple):
     """
     suspect: Floats | None = None
     """The means that `mean` lacks because they are suspect, and elsewhere NaN."""
+    edits: Edits | None = None
+    """How the day's later lists differ from `network`, if it had any."""
 
     def as_read(self) -> Floats:
         return self.mean if self.suspect is None else np.where(np.isnan(self.mean), self.suspect, self.mean)
@@ -124,13 +147,13 @@ def recorded_days(recording: Recording) -> Iterator[Day]:
     expected = np.where(city.period_s > 0, HOUR_S / city.period_s.clip(1), usual)
     starts_s = first_s + HOUR_S * np.arange(hours)
     within = (recording.start_s < starts_s + HOUR_S) & (starts_s < recording.end_s)
+    network = Network.of_recording(recording)
     for first in range(0, hours, HOURS):
         day = slice(first, first + HOURS)
         heard = np.minimum(count[day] / expected, hour_share_max(city.period_s))
         mean = total[day] / np.where(heard >= CAPTURE_MIN, count[day], np.nan)
-        yield Day(
-            int(starts_s[first]), mean, heard, np.broadcast_to(within[day, None], heard.shape).astype(float)
-        )
+        due = np.broadcast_to(within[day, None], heard.shape).astype(float)
+        yield Day(int(starts_s[first]), network, mean, heard, due)
 
 
 def first_days(client: Client, site: Cells, start_s: int, end_s: int) -> Iterator[tuple[str, int, int]]:
@@ -144,16 +167,13 @@ def first_days(client: Client, site: Cells, start_s: int, end_s: int) -> Iterato
             yield cell.id, first_s // DAY_S * DAY_S, until_s
 
 
-def published_days(
-    client: Client, site: Cells, network: Network, start_s: float, end_s: float
-) -> Iterator[Day]:
-    """Every day that the two times touch, from the first with any results."""
+def published_tables(
+    client: Client, site: Cells, start_s: float, end_s: float
+) -> Iterator[tuple[int, list[HourTable]]]:
+    """Those of every day that the two times touch, from the first with any results."""
     cells = first_days(client, site, max(int(start_s // DAY_S * DAY_S), 0), int(end_s))
     starts_s = range(min((first_s for _, first_s, _ in cells), default=int(end_s)), int(end_s), DAY_S)
-    maker, begun = DayMaker(site, network), False
-    for day_s, tables in fetch_days(client, site, starts_s, int(end_s)):
-        if begun := begun or bool(tables):
-            yield maker.day(day_s, tables)
+    return itertools.dropwhile(lambda day: not day[1], fetch_days(client, site, starts_s, int(end_s)))
 
 
 def fetch_days(
@@ -171,21 +191,21 @@ class DayMaker:
     """Puts a site's tables in a network's order. A suspect hour's mean is kept apart."""
 
     def __init__(self, site: Cells, network: Network) -> None:
-        self._network = network
+        self.network = network
         self._rows_of = lru_cache(4 * len(site.cells) * len(site.kinds))(self._find_rows)
 
     def day(self, start_s: int, tables: Iterable[HourTable]) -> Day:
         # The spare column takes the sensors that have left the list.
-        arrays = np.zeros((4, HOURS, len(self._network) + 1), np.float32)
+        arrays = np.zeros((4, HOURS, len(self.network) + 1), np.float32)
         arrays[[0, 3]] = np.nan
         for table in tables:
-            if table.scope == "sensor" and table.kind in self._network.kinds.by_name:
+            if table.scope == "sensor" and table.kind in self.network.kinds.by_name:
                 _enter(arrays, start_s, table, self._rows_of(table.kind, table.ids))
-        return Day(start_s, *arrays[..., :-1])
+        return Day(start_s, self.network, *arrays[..., :-1])
 
     def _find_rows(self, kind: str, ids: bytes) -> Ints:
         names = pa.array(msgspec.msgpack.decode(ids), pa.string())
-        return self._network.rows_of(self._network.kinds.named(kind).code, names)
+        return self.network.rows_of(self.network.kinds.named(kind).code, names)
 
 
 def _enter(arrays: Floats, day_s: int, table: HourTable, rows: Ints) -> None:

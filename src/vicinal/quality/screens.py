@@ -5,6 +5,7 @@ Each screen is given one day after another. Arrays are (hours, sensors).
 
 import math
 from collections import deque
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -22,11 +23,22 @@ HUMIDITY_STILL = 0.05
 """A hygrometer that has moved by less than this in its mean hour of the last day is stuck."""
 
 
+def carried(values: Floats, before: Ints, new: float = np.nan) -> Floats:
+    """`values[..., before]`, with `new` where a place is -1."""
+    return np.asarray(np.insert(values, values.shape[-1], new, axis=-1)[..., before])
+
+
 class Trailing:
     """Means over the 24 hours up to each hour."""
 
     def __init__(self) -> None:
         self._before: Floats | None = None
+
+    def reordered(self, before: Ints) -> "Trailing":
+        """For other columns, each of which was this one's column `before`, or is new if that is -1."""
+        made = Trailing()
+        made._before = None if self._before is None else carried(self._before, before)
+        return made
 
     def of(self, today: Floats) -> Floats:
         both = np.concatenate([np.full_like(today, np.nan) if self._before is None else self._before, today])
@@ -53,10 +65,29 @@ class Screen:
 
     def __init__(self, kind: KindSpec, sensors_m: Floats, of: Ints | slice) -> None:
         self._margin, self._of = kind.margin or math.inf, of
-        self._neighbours = Neighbours(kind, sensors_m, of)
+        self._kind, self._sensors_m = kind, sensors_m
         self._levels = deque([np.full(len(sensors_m[of]), np.nan)], maxlen=LEVEL_DAYS)
         self._lately, self._humidity_moved, self._humidity_off = Trailing(), Trailing(), Trailing()
         self._last_humidity = np.full((1, len(sensors_m)), np.nan)
+
+    @cached_property
+    def _neighbours(self) -> Neighbours:
+        return Neighbours(self._kind, self._sensors_m, self._of)
+
+    def take_over(self, earlier: "Screen", before: Ints) -> None:
+        """Keeps what it knew of each sensor, which was its sensor `before`, or is new if that is -1."""
+        count = len(earlier._sensors_m)
+        column = np.full(count + 1, -1)
+        screened = np.arange(count)[earlier._of]
+        column[screened] = np.arange(len(screened))
+        own = column[before[self._of]]
+        self._levels.clear()
+        self._levels.extend(carried(each, own) for each in earlier._levels)
+        self._lately, self._humidity_off = (
+            each.reordered(own) for each in (earlier._lately, earlier._humidity_off)
+        )
+        self._humidity_moved = earlier._humidity_moved.reordered(before)
+        self._last_humidity = carried(earlier._last_humidity, before)
 
     def day(self, readings: Floats, humidity: Floats) -> Screened:
         level, readings = np.nan_to_num(median(np.array(self._levels), 0, 2)), readings.clip(0)

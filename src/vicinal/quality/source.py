@@ -1,6 +1,7 @@
 """Opens a folder that is either a recording or a site."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -9,15 +10,20 @@ import pyarrow.compute as pc
 
 from vicinal.client.client import Client
 from vicinal.client.export import confirmed_cells
+from vicinal.client.past_lists import PastLists
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S, HOUR_S
-from vicinal.quality.days import Day, Network, published_days, recorded_days
+from vicinal.quality.days import Day, DayMaker, Network, published_tables, recorded_days
 from vicinal.quality.devices import Devices
 from vicinal.quality.drift import LOOKED_AT_DAYS
+from vicinal.quality.past_days import PastDays
 from vicinal.recording.folder import TABLES, Recording, find_table
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
 from vicinal.schema.errors import NotPublished
 from vicinal.site import paths
+
+IDS_AT_ONCE = 50
+"""They must fit in a URL."""
 
 
 class Recorded:
@@ -33,6 +39,10 @@ class Recorded:
     def days_with_past(self, count: int | None) -> tuple[Iterator[Day], float]:
         """All its days, and the time from which on they are the last `count`."""
         return recorded_days(self._recording), 0 if count is None else self._recording.end_s - count * DAY_S
+
+    def kinds_once_listed(self, ids: Sequence[str]) -> set[tuple[str, str]]:
+        """A recording has only one list."""
+        return set()
 
     def label(self, name: str) -> dict[str, str]:
         """Each device's value in this column of the list."""
@@ -58,6 +68,8 @@ class Published:
         self.whole_hours_end_s = int(self.end_s) // HOUR_S * HOUR_S
         self.site, self.listed = confirmed_cells(client), client.sensors()
         self.network = Network.of_site(self.site, self.listed)
+        """Today's."""
+        self.lists = PastLists(client, self.site)
 
     def days_with_past(self, count: int | None) -> tuple[Iterator[Day], float]:
         """The last `count` days and those that a correction learns from first, and when the former begin.
@@ -66,11 +78,20 @@ class Published:
         """
         end_s, count = self.whole_hours_end_s, count or self.DAYS
         first_s = ((end_s - 1) // DAY_S - count + 1) * DAY_S
-        return self._days_until(end_s, count + self.DAYS - 1), first_s
+        return self._days_until(end_s, count + self.DAYS - 1, PastDays(self.site, self.lists)), first_s
 
-    def _days_until(self, end_s: float, count: int) -> Iterator[Day]:
+    def _days_until(self, end_s: float, count: int, maker: DayMaker | PastDays) -> Iterator[Day]:
         start_s = end_s - 1 - (count - 1) * DAY_S
-        return published_days(self._client, self.site, self.network, start_s, end_s)
+        return itertools.starmap(maker.day, published_tables(self._client, self.site, start_s, end_s))
+
+    def kinds_once_listed(self, ids: Sequence[str]) -> set[tuple[str, str]]:
+        """Each id and kind that any list so far has had, among these ids."""
+        return {
+            (row["id"], row["kind"])
+            for first in range(0, len(ids), IDS_AT_ONCE)
+            for listing in self.lists.during(0, int(self.end_s) + DAY_S, ids[first : first + IDS_AT_ONCE])
+            for row in listing.sensors.to_pylist()
+        }
 
     def label_column(self, name: str) -> pa.Array:
         if (heading := column_name(name)) not in self.site.labels:
@@ -85,7 +106,8 @@ class Published:
         return {sensor: value for sensor, value in pairs if value}
 
     def devices(self) -> Devices:
-        devices = Devices(self.network, self._days_until(self.end_s, LOOKED_AT_DAYS))
+        days = self._days_until(self.end_s, LOOKED_AT_DAYS, DayMaker(self.site, self.network))
+        devices = Devices(self.network, days)
         devices.look_up_windows(self._client, self._client.window(scope="sensor", stat="avg"))
         return devices
 

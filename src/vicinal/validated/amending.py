@@ -12,12 +12,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.quantities.channels import limits_of
 from vicinal.core.quantities.kinds import DERIVED_FROM, Kinds
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.logbook.entries import Amendment
-from vicinal.opendata.rows import figures
-from vicinal.quality.days import HOURS, Day, Network
-from vicinal.validated.averages import AIR, averaged, keys_of, with_columns
+from vicinal.opendata.rows import AIR, figures, hours_of
+from vicinal.quality.days import HOURS, Day
+from vicinal.validated.averages import averaged, keys_of, with_columns
 
 ACTIONS = None, "void", "rescale", "replace"
 NONE, VOID, RESCALE, REPLACE = range(len(ACTIONS))
@@ -30,37 +31,49 @@ class _Effects(NamedTuple):
     offset: Floats
 
     def on(self, values: Floats) -> Floats:
-        return np.where(self.action == REPLACE, self.offset, self.gain * values + self.offset)
+        with np.errstate(over="ignore"):
+            return np.where(self.action == REPLACE, self.offset, self.gain * values + self.offset)
+
+    def possible(self, values: Floats, low: Floats, high: Floats) -> Floats:
+        """As `on`, but an amended value outside its kind's range counts as missing, as a reading would."""
+        new = self.on(values)
+        return np.where((self.action == NONE) | ((low <= new) & (new <= high)), new, np.nan)
 
 
 def on_day(amendment: Amendment, day_s: int) -> bool:
     return amendment.start_s < day_s + DAY_S and day_s < amendment.end_s
 
 
-def validate(rows: pa.Table, day_s: int, amendments: Sequence[Amendment], kinds: Kinds) -> pa.Table:
-    """One day's rows, in the same order. `amendments` are those in force, oldest first."""
+def validate(
+    rows: pa.Table, day_s: int, amendments: Sequence[Amendment], kinds: Kinds, visits: pa.Table
+) -> pa.Table:
+    """One day's rows, in the same order. `amendments` are those in force, oldest first.
+
+    `visits` are the day's, as `visits_on` gives them.
+    """
     own = [each for each in amendments if on_day(each, day_s)]
     named = pc.is_in(rows["id"], pa.array({each.sensor for each in own}, pa.string()))
     at = np.flatnonzero(pc.and_(named, pc.equal(rows["scope"], "sensor")))
     if not len(at):
         return rows
     sensors = rows.take(at)
-    hours = (sensors["window_start"].cast(pa.int64()).to_numpy() // 1000 - day_s) // HOUR_S
+    hours = hours_of(sensors, day_s)
     names = list(zip(sensors["id"].to_pylist(), sensors["kind"].to_pylist(), strict=True))
     numbers = {name: number for number, name in enumerate(dict.fromkeys(names))}
     column = np.array([numbers[name] for name in names])
     effects = _Effects(*(each[hours, column] for each in _effects(own, day_s, list(numbers))))
-    rows = _replacing(rows, at, _amended(sensors, effects))
-    return _with_districts_again(rows, kinds)
+    low, high = limits_of(kinds)[[kinds.named(kind).code for _, kind in numbers]][column].T
+    rows = _replacing(rows, at, _amended(sensors, effects, low, high))
+    return _with_districts_again(rows, kinds, visits)
 
 
-def amended_readings(day: Day, network: Network, amendments: Sequence[Amendment]) -> Day:
+def amended_readings(day: Day, amendments: Sequence[Amendment]) -> Day:
     """What the correction by reference stations is to go by."""
-    own = [each for each in amendments if on_day(each, day.start_s)]
+    own, network = [each for each in amendments if on_day(each, day.start_s)], day.network
     at = np.flatnonzero(pc.is_in(network.ids, pa.array({each.sensor for each in own}, pa.string())))
     names = zip(network.ids.take(at).to_pylist(), network.kind_names(at).to_pylist(), strict=True)
-    mean = day.mean.copy()
-    mean[:, at] = _effects(own, day.start_s, list(names)).on(mean[:, at])
+    mean, (low, high) = day.mean.copy(), limits_of(network.kinds)[network.kind[at]].T
+    mean[:, at] = _effects(own, day.start_s, list(names)).possible(mean[:, at], low, high)
     return day._replace(mean=mean)
 
 
@@ -88,23 +101,47 @@ def _effects(amendments: Sequence[Amendment], day_s: int, sensors: Sequence[tupl
     return found
 
 
-def _amended(sensors: pa.Table, effects: _Effects) -> pa.Table:
+def _amended(sensors: pa.Table, effects: _Effects, low: Floats, high: Floats) -> pa.Table:
     action, is_own = effects.action, np.isin(effects.action, (NONE, RESCALE))
-    columns = {
-        name: figures(effects.on(sensors[name].to_numpy())) for name in ("mean", "lo", "hi", "measured")
-    }
-    columns["status"] = pc.if_else(is_own, sensors["status"], np.where(action == VOID, "unknown", "exact"))
+    values = {name: effects.possible(sensors[name].to_numpy(), low, high) for name in ("mean", "measured")}
+    is_unknown = np.isnan(values["mean"])
+    for name in "lo", "hi":
+        end = effects.on(sensors[name].to_numpy())
+        values[name] = np.select([action == NONE, is_unknown], [end, np.nan], end.clip(low, high))
+    columns = {name: figures(each) for name, each in values.items()}
+    columns["status"] = pc.if_else(is_unknown, "unknown", pc.if_else(is_own, sensors["status"], "exact"))
     columns["suspect"] = pc.and_(sensors["suspect"], pa.array(is_own))
     return with_columns(sensors, columns | {"amended": pa.array(ACTIONS).take(action)})
 
 
-def _with_districts_again(rows: pa.Table, kinds: Kinds) -> pa.Table:
+def _memberships(rows: pa.Table, visits: pa.Table) -> pa.Table:
+    """The rows of members, each with its `share` of the hour.
+
+    A sensor that changed its district or role in an hour has a row for each district that it was a member of.
+    Those rows have no values, since its hour does not tell what it read in each part.
+    """
+    whole, visiting = rows.filter(pc.field("role") == "member"), rows.slice(0, 0)
+    if visits:
+        sensors = rows.filter(pc.and_(pc.equal(rows["scope"], "sensor"), pc.is_in(rows["id"], visits["id"])))
+        own, theirs = (keys_of(each, "window_start", "kind", "id") for each in (sensors, visits))
+        found = pc.index_in(theirs, own)
+        visits = visits.filter(found.is_valid())
+        unknown = dict.fromkeys(("mean", "lo", "hi", "measured"), pa.nulls(len(visits), pa.float32()))
+        where = {"district_id": visits["district_id"], "status": pa.repeat("unknown", len(visits))}
+        visiting = with_columns(sensors.take(found.drop_null()), unknown | where)
+        whole = whole.filter(pc.invert(pc.is_in(keys_of(whole, "window_start", "kind", "id"), theirs)))
+    shares = np.append(np.ones(len(whole)), visits["share"].to_numpy())
+    return pa.concat_tables([whole, visiting]).append_column("share", pa.array(shares))
+
+
+def _with_districts_again(rows: pa.Table, kinds: Kinds, visits: pa.Table) -> pa.Table:
     """Each district's hour with an amended member is the mean of its members, without those that are void."""
-    is_member = pc.equal(rows["role"], "member")
-    amended = rows.filter(pc.and_(is_member, rows["amended"].is_valid()))
-    near = pc.is_in(rows["district_id"], amended["district_id"].unique())
-    at = np.flatnonzero(pc.and_(near, pc.equal(rows["scope"], "district")))
-    districts, members = rows.take(at), rows.filter(pc.and_(near, is_member))
+    members = _memberships(rows, visits)
+    amended = members.filter(members["amended"].is_valid())
+    near = pc.field("district_id").isin(amended["district_id"].unique())
+    is_near = pc.is_in(rows["district_id"], amended["district_id"].unique())
+    at = np.flatnonzero(pc.and_(is_near, pc.equal(rows["scope"], "district")))
+    districts, members = rows.take(at), members.filter(near)
     members = members.filter(pc.not_equal(members["amended"], "void").fill_null(True))
 
     def keys(table: pa.Table) -> pa.ChunkedArray:
@@ -122,7 +159,8 @@ def _with_districts_again(rows: pa.Table, kinds: Kinds) -> pa.Table:
     at, districts = at[affected], districts.filter(affected)
     group = pc.index_in(keys(members), keys(districts))
     members, group = members.filter(group.is_valid()), group.drop_null().to_numpy()
-    columns = averaged(members, group, np.bincount(group, minlength=len(at)).astype(float), MEMBERS_KNOWN_MIN)
+    due = np.bincount(group, members["share"].to_numpy(), len(at)).astype(float)
+    columns = averaged(members, group, due, MEMBERS_KNOWN_MIN)
     columns = {name: column for name, column in columns.items() if name not in AIR}
     return _replacing(rows, at, with_columns(districts, columns | {"amended": pa.repeat("members", len(at))}))
 

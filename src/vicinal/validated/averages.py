@@ -5,11 +5,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.opendata.rows import STATUSES, figures
+from vicinal.opendata.rows import AIR, STATUSES, figures
 from vicinal.results.capture import CAPTURE_MIN
 from vicinal.results.exact import NEPERS_PER_DB
-
-AIR = "air_mean", "air_lo", "air_hi"
 
 
 def averaged(rows: pa.Table, group: Ints, due: Floats, known_min: float) -> dict[str, pa.Array]:

@@ -1,6 +1,5 @@
 """Brings the validated files up to date with the nodes' hours and the log. Every call blocks."""
 
-import hashlib
 import io
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -15,13 +14,14 @@ from vicinal.client.client import Client
 from vicinal.core.errors import Damaged
 from vicinal.logbook import book
 from vicinal.logbook.entries import Amendment, Entry, amendments_in_force
-from vicinal.opendata.as_read import HoursAsRead
+from vicinal.opendata.as_read import HoursAsRead, digest_of
 from vicinal.opendata.settings import PublishSettings
 from vicinal.quality.days import Day
 from vicinal.quality.source import Published
 from vicinal.validated import manifest
 from vicinal.validated.amending import amended_readings, on_day, validate
 from vicinal.validated.manifest import FOLDER, MANIFEST, DayFile, Manifest
+from vicinal.validated.visits import visits_on
 
 
 class _AmendedHours(HoursAsRead):
@@ -34,14 +34,19 @@ class _AmendedHours(HoursAsRead):
             keys = [
                 each.key for each, act in zip(entries, self._amendments, strict=True) if on_day(act, day_s)
             ]
-            self.stamps[day_s] += f"-{hashlib.sha256(msgspec.json.encode(keys)).hexdigest()[:16]}"
+            self.stamps[day_s] += f"-{digest_of(keys)}"
 
     def _to_correct(self, day: Day) -> Day:
-        return amended_readings(day, self._network, self._amendments)
+        return amended_readings(day, self._amendments)
 
     def read(self, days: Sequence[int]) -> Iterator[pa.Table]:
+        source = self._source
         for day_s, rows in zip(days, super().read(days), strict=True):
-            yield validate(rows, day_s, self._amendments, self._network.kinds)
+            if any(on_day(each, day_s) for each in self._amendments):
+                visits = visits_on(source.lists, day_s, source.site.window_s)
+                yield validate(rows, day_s, self._amendments, source.network.kinds, visits)
+            else:
+                yield rows
 
 
 def build(

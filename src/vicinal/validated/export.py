@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 
 from vicinal.client.export import write_csv, write_parquet
 from vicinal.core.errors import InputError
+from vicinal.core.timing import DAY_S
 from vicinal.schema.text import one_of
 from vicinal.validated.files import STEPS, Choice, ValidatedFiles
 
@@ -25,7 +26,9 @@ def export(
     """Returns the rows written, and when the last ends."""
     step = one_of("--step", step or STEPS[0], STEPS)
     start_s, end_s = period_s[0] or 0, math.inf if period_s[1] is None else period_s[1]
-    tables = ValidatedFiles.open(folder, choice).periods(start_s, end_s, step, zone)
+    tables = ValidatedFiles.open(folder, choice, end_s + DAY_S if step == "day" else end_s).periods(
+        start_s, end_s, step, zone
+    )
     if (first := next(tables, None)) is None:
         raise InputError("there are no such validated results in that period, so nothing was written")
     ends_s = []

@@ -1,17 +1,20 @@
 """Reads the validated files. No reader works anything out from the log or the nodes. Every call blocks."""
 
+import math
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple, Self
 from zoneinfo import ZoneInfo
 
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from vicinal.archive.store import Missing
+from vicinal.client.client import Client
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.logbook.book import ENTRIES, Logbook
@@ -21,6 +24,8 @@ from vicinal.opendata.hours import SCHEMA
 from vicinal.results.periods import Period, days_from, starting_before
 from vicinal.validated import manifest
 from vicinal.validated.averages import day_of
+from vicinal.validated.currency import is_beating, lag_behind
+from vicinal.validated.manifest import Manifest
 
 PATIENCE_S, POLL_S = 30.0, 0.5
 STEPS, SCOPES = ("hour", "day"), ("sensor", "district")
@@ -38,29 +43,53 @@ class Choice(NamedTuple):
 class ValidatedFiles:
     """It is also the open data's `Hours`."""
 
-    def __init__(self, book: Logbook, patience_s: float = 0.0, choice: Choice | None = None) -> None:
-        """Waits for files that have every amendment now in the log, or raises `Unavailable`."""
+    def __init__(
+        self,
+        book: Logbook,
+        patience_s: float = 0.0,
+        choice: Choice | None = None,
+        lag: Callable[[Manifest], str | None] = lambda _: None,
+    ) -> None:
+        """Waits for files that have every amendment now in the log, or raises `Unavailable`.
+
+        Unless the desk is keeping them up to date, `lag` must also find nothing wrong with them.
+        """
         self._store, self._choice, until_s = book.store, choice or Choice(), time.monotonic() + patience_s
         self._day = lru_cache(2)(self._read_day)
-        logged = book.names(ENTRIES)
+        logged, lags = book.names(ENTRIES), dict[bytes, str | None]()
         while True:
-            if found := manifest.read(self._store):
-                later = logged.difference(found.entries)
-                if not any(isinstance(each.act, Amendment | Undo) for each in book.entries(later)):
+            is_kept_up, found = is_beating(self._store), manifest.read(self._store)
+            if not found:
+                problem = "have not been made yet"
+            elif any(
+                isinstance(each.act, Amendment | Undo)
+                for each in book.entries(logged.difference(found.entries))
+            ):
+                problem = "lack the newest amendments"
+            elif is_kept_up:
+                break
+            else:
+                if (key := msgspec.json.encode(found.days)) not in lags:
+                    lags[key] = lag(found)
+                if not (problem := lags[key] or ""):
                     break
             if time.monotonic() >= until_s:
-                lack = "lack the newest amendments" if found else "have not been made"
                 raise Unavailable(
-                    f"the validated files {lack} yet; try again soon, or see the log of `vicinal desk`"
+                    f"the validated files {problem}; try again soon, or see that `vicinal desk` runs well"
                 )
             time.sleep(POLL_S)
         self._days = found.days
         self.stamps = {day_s: file.name for day_s, file in sorted(found.days.items())}
 
     @classmethod
-    def open(cls, folder: Path, choice: Choice | None = None) -> Self:
-        """For the site's folder, or a desk's bundle."""
-        return cls(Logbook.open(folder, read_desk_settings(folder)), PATIENCE_S, choice)
+    def open(cls, folder: Path, choice: Choice | None = None, end_s: float = math.inf) -> Self:
+        """For the site's folder, or a desk's bundle. Only the hours before `end_s` need be current."""
+
+        def lag(made: Manifest) -> str | None:
+            with Client.for_site(folder) as client:
+                return lag_behind(client, made, end_s)
+
+        return cls(Logbook.open(folder, read_desk_settings(folder)), PATIENCE_S, choice, lag)
 
     def outdated(self, published: Mapping[int, str]) -> list[int]:
         return [day_s for day_s, stamp in self.stamps.items() if published.get(day_s) != stamp]
@@ -94,7 +123,7 @@ class ValidatedFiles:
                 yield with_ends(rows, length_s)
 
     def _read_day(self, day_s: int) -> pa.Table:
-        """If the desk has replaced the day's file meanwhile, it takes the new one."""
+        """If the desk has replaced the day's file meanwhile, it takes the new one, and that one's stamp."""
         file = self._days.get(day_s)
         while file:
             try:
@@ -103,6 +132,7 @@ class ValidatedFiles:
                 if not (newer := manifest.read(self._store)) or newer.days.get(day_s) == file:
                     raise
                 file = newer.days.get(day_s)
+                self.stamps[day_s] = file.name if file else ""
                 continue
             if manifest.name_of(day_s, data) != file.name:
                 raise Damaged(f"{self._store.url}/{name} is damaged; delete it, and the desk makes it again")

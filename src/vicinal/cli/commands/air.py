@@ -27,14 +27,15 @@ def command(
     ] = None,
 ) -> None:
     """Correct cheap sensors' hours by reference stations, with a 95% bound. Readings stay as they are."""
-    from vicinal.quality.air import AirTable, read_references
+    from vicinal.quality.air import AirTable
+    from vicinal.quality.correction import read_references
     from vicinal.quality.source import check_output, opened
     from vicinal.site import alerts_file
 
     check_output(out, ".parquet", folder)
     rules = alerts_file.load(folder).rules_in_force
     with opened(folder, OUTAGE_S) as source:
-        stations = read_references(saved(references), source.network)
-        table = AirTable(source.network, stations, source.label(model) if model else {}, rules)
+        stations = read_references(saved(references), source)
+        table = AirTable(stations, source.label(model) if model else {}, rules)
         table.write(*source.days_with_past(days), out)
     print(*table.summary(), f"Wrote {out}.", sep="\n")

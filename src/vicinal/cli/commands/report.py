@@ -56,7 +56,7 @@ def command(
 
         if confidence != CONFIDENCE_DEFAULT:
             raise InputError("validated hours have only the bounds of 95%, so leave out --confidence")
-        hours = ReportHours(ValidatedFiles.open(site), zone)
+        hours = ReportHours(ValidatedFiles.open(site, end_s=end_s), zone)
     with Client.for_site(site, timeout_s=OUTAGE_S) as client, progress_bars() as progress:
         task = progress.add_task("Reading days", total=len(calendar.days))
         report = make_report(
