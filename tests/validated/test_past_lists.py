@@ -49,7 +49,8 @@ def corrected(town, edit):
     ]
     later = [each for each in map(edit, reversed(first)) if each]
     days = PastDays(
-        SimpleNamespace(kinds=list(network.kinds), window_s=60), Lists(first, later, START_S + EDIT * HOUR_S)
+        SimpleNamespace(kinds=list(network.kinds), window_s=60, cells=[None]),
+        Lists(first, later, START_S + EDIT * HOUR_S),
     )
     correction, found = Correction(Stations.of(network, network.is_evidence), {}), {}
     readings = town.readings.astype(np.float32)

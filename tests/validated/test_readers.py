@@ -263,7 +263,8 @@ def test_readers_fail_once_the_desk_has_stopped_and_the_nodes_have_more(office, 
     monkeypatch.setattr(files, "PATIENCE_S", 0)
     office.jobs.validate()
     monkeypatch.setattr(currency, "TRUSTED_S", 0)
-    assert ValidatedFiles.open(site := office.rig.site.path).stamps
+    site = office.rig.site.path
+    assert ValidatedFiles.open(site).stamps
     office.rig.publish(range(END, END + HOUR))
     with pytest.raises(Unavailable, match="behind the nodes"):
         ValidatedFiles.open(site)
