@@ -8,16 +8,16 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec.structs import replace
 
-from tests.hub.world import MQTT, START_S, STEP_S, World, inputs_of, lists_of, message, roster
+from tests.hub.world import START_S, STEP_S, World, inputs_of, lists_of, message, roster
 from vicinal.core.quantities.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.timing import DAY_S, Timing
 from vicinal.gateway.inputs.settings import Field, Inputs, MqttSource
 from vicinal.hub import holding
 from vicinal.hub.exports import Exports
 from vicinal.hub.filing import Filing
-from vicinal.hub.held import Unread, decoded, encoded
+from vicinal.hub.held import Unread, encoded
 from vicinal.hub.lists import Lists, device_key
-from vicinal.hub.log import NEEDS, Entry
+from vicinal.hub.log import NEEDS
 from vicinal.hub.readings import Block, Heard
 from vicinal.hub.reporting import Reporter
 
@@ -109,11 +109,7 @@ def test_the_messages_of_a_renamed_input_count_and_those_of_a_removed_one_are_ex
     publish_needy(world)
     world.run(3)
     source = MqttSource(url=f"mqtt://broker/{topic}", format="json", fields=IN_F)
-    other = replace(inputs_of().mqtt, url="mqtt://broker/other/#")
-    (hub := world.hubs["h1"]).kill()
-    hub.disk._write_notes({holding.SOURCES: ["[sources.old]", MQTT]})
-    rename_held(hub.disk, "[sources.old]")
-    world.inputs = Inputs(mqtt=other, sources={"air": source})
+    hub, world.inputs = world.hubs["h1"], Inputs(sources={"air": source})
     restart(world)
     assert world.means("temperature") == ({("d1", 0): 20} if counts else {})
     assert [json.loads(each["payload"])["temperature"] for each in exported(hub)] == ([] if counts else [68])
@@ -129,13 +125,6 @@ def test_a_twins_messages_of_an_input_that_this_hub_has_yet_to_get_are_not_read_
     (hub := world.hubs["h1"]).core.holding.adopt(Block(NEEDS, encoded(item)))
     world.run(4)
     assert hub.core.holding.unread.needs() and not (world.nodes.results or exported(hub))
-
-
-def rename_held(disk, source):
-    """The simulation's session is always that of `[mqtt]`."""
-    disk.commit(
-        Entry(held={at: encoded(replace(decoded(each), source=source)) for at, each in disk.held(0).items()})
-    )
 
 
 def test_with_no_room_the_oldest_messages_are_exported_and_the_rest_count_after_the_edit(monkeypatch):

@@ -241,12 +241,10 @@ class Holding:
 
     def _is_due(self, sort: Sort) -> bool:
         source = self._inputs.get(sort.source)
-        if sort.is_needy:
-            return (
-                not (source.digest == sort.digest and sort.origin)
-                if source
-                else sort.source in self._past_sources
-            )
+        if sort.is_needy and not source:
+            return sort.source in self._past_sources
+        if sort.is_needy and source:
+            return source.digest != sort.digest or not sort.origin
         if source and source.digest != sort.digest and not sort.is_posted:
             return True
         return sort.lists_number != self._filing.lists.given.number
