@@ -94,6 +94,15 @@ def test_if_no_hub_reports_there_is_one_outage_which_says_so(hubbed_town):
     assert rig.get(f"/v1/outages/{outage['id']}")["summary"].endswith("No hub reported.")
 
 
+def test_an_outage_no_longer_blames_the_hubs_once_they_are_back(hubbed_town):
+    town, rig = hubbed_town, hubbed_town.rig
+    town.publish(2)
+    town.publish(5, silent=groups_in(rig))
+    town.publish(9, deaf=groups_in(rig, "isle"))
+    [outage] = rig.get("/v1/outages")["open"]
+    assert not outage["hubs_silent"] and outage["summary"].startswith("20 devices silent")
+
+
 def test_no_reader_sees_the_name_of_a_group(hubbed_town):
     town = hubbed_town
     rig, client = town.rig, town.rig.client()

@@ -4,7 +4,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tests.screening.town import Town
-from vicinal.screening.buddy import _components
+from vicinal.screening.buddy import components
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -14,7 +14,7 @@ def test_patches_are_numbered_as_scipy_numbers_connected_components(seed):
     chain = random.permutation(size)[: size // 2]
     edges = np.hstack([random.integers(size, size=(2, random.integers(size))), [chain[1:], chain[:-1]]])
     graph = coo_array((np.ones(edges.shape[1]), edges), (size, size))
-    assert np.array_equal(_components(size, *edges), connected_components(graph, directed=False)[1])
+    assert np.array_equal(components(size, *edges), connected_components(graph, directed=False)[1])
 
 
 @pytest.mark.parametrize("wired", [False, True])

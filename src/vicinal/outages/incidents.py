@@ -206,8 +206,12 @@ def _whole(pieces: list[tuple[Spell, Page]], hold: int, newest: int) -> Silence:
     connected = any(_was_connected(spell, seen_until, hold) for spell, _ in pieces)
     gateway, back = opening.gateway, 0
     if is_group(gateway.id):
-        latest = max(pieces, key=lambda piece: (piece[1].record.window, piece[0].first))[0]
-        gateway = replace(gateway, sensors=max(spell.gateway.sensors for spell, _ in pieces))
+        ordered = [
+            each for each, _ in sorted(pieces, key=lambda piece: (piece[1].record.window, piece[0].first))
+        ]
+        # A later page's count of the same spell replaces an earlier one's, since an edit can lower it.
+        latest, counts_by_first = ordered[-1], {each.first: each.gateway.sensors for each in ordered}
+        gateway = replace(gateway, sensors=max(counts_by_first.values()))
         back = gateway.sensors - latest.gateway.sensors + latest.back
     return Silence(
         gateway, opening.first, end, is_over, counts, connected, opening.named or opening.first, back

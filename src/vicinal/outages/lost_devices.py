@@ -45,15 +45,23 @@ class LostDevices:
         apart_m = np.hypot(*(self._centres_m[others] - self._centres_m[group]).T)
         return list(others[apart_m <= REACH_RADII * (self._radii_m[others] + self._radii_m[group])].tolist())
 
-    def by_group(self, window: int, memory: Memory, read: Bools, unseen: range, dark: Ints) -> dict[int, int]:
+    def by_group(
+        self, window: int, memory: Memory, read: Bools, unseen: range, dark: Ints, out: list[int]
+    ) -> dict[int, int]:
         """How many each group has, apart from the `dark` ones, which sent no report.
 
         `read` has the sensors of this window, and `memory` those before. Nodes published none in `unseen`.
+        A group that is already `out` stays so until it has a device in touch, since a hub that has just
+        started reports every group.
         """
         if not len(self._sensors):
             return {}
         last, overdue = self._last_heard(window, memory, read, unseen)
-        overdue &= ~np.isin(self._group, dark)
+        in_touch = np.bincount(self._group[~overdue & (last > NEVER)], minlength=len(self._sizes))
+        still_out = {each: self._sizes.item(each) for each in out if not in_touch[each] and each not in dark}
+        return self._lost_together(last, overdue & ~np.isin(self._group, dark), dark) | still_out
+
+    def _lost_together(self, last: Ints, overdue: Bools, dark: Ints) -> dict[int, int]:
         order = np.flatnonzero(overdue)[np.lexsort((last[overdue], self._group[overdue]))]
         groups, starts = np.unique(self._group[order], return_index=True)
         lasts = dict(zip(groups.tolist(), np.split(last[order], starts)[1:], strict=True))
@@ -77,10 +85,12 @@ class LostDevices:
     def _last_heard(self, window: int, memory: Memory, read: Bools, unseen: range) -> tuple[Ints, Bools]:
         """For each device, and whether it is overdue. One that has yet to show its pace is not."""
         at = self._sensors
-        heard, pace = np.where(read[at], window, memory.window[at]), memory.pace[at]
+        heard = np.where(read[at], window, memory.last_touch(at))
+        pace, waits = memory.pace[at], np.rint(memory.usual_wait()[at]).astype(np.int64)
         np.maximum.at(last := np.full(len(self._group), NEVER), self._device, heard)
         known = (pace > 0) & (pace < -NEVER)
-        pauses = memory.longest[at].clip(pace, PAUSE_PACES_MAX * pace)
+        pauses = np.maximum(np.where(known, memory.longest[at].clip(pace, PAUSE_PACES_MAX * pace), 1), waits)
+        known |= memory.arrivals[at] > 1
         np.minimum.at(pause := np.full(len(last), -NEVER), self._device[known], pauses[known])
         patience = np.maximum(OVERDUE_PAUSES * pause, self._hold)
         may_have_come = (last < unseen.stop) & (last + patience >= unseen.start)

@@ -37,6 +37,8 @@ class Tracker:
         """The latest run of windows that were missed."""
         self._reported, self._heard = np.full((2, len(layout.city.gateway_ids)), -1)
         """Each gateway's newest window with a report, and the window in which that arrived."""
+        self._moved_in: dict[str, int] = {}
+        """The groups to which an edit has just given silent devices, and when those fell silent."""
 
     @cached_property
     def _adjacency(self) -> Adjacency:
@@ -52,6 +54,27 @@ class Tracker:
             range(self.published + 1, window) if 0 <= self.published < window - self._hold else self._unseen
         )
 
+    def succeed(self, earlier: "Tracker", memory: Memory) -> None:
+        """Takes over the page after an edit, if it has silent devices. `memory` is the earlier layout's.
+
+        Those that have left their group leave its total, or they would count as back.
+        """
+        if not (page := earlier._newest) or not _groups_out(page):
+            return
+        old, new, spells = earlier._layout.city, self._layout.city, []
+        group_of = dict(zip(new.sensor_ids, (new.gateway_ids[each] for each in new.gateway), strict=True))
+        for spell in page.spells:
+            if spell.end is None and is_group(name := spell.gateway.id) and name in old.gateway_index:
+                members = old.members[old.gateway_index[name]]
+                touch = memory.last_touch(members)
+                silent = set(old.names(members)) - set(old.names(members[touch >= spell.first]))
+                gone = [each for each in silent if group_of.get(each) != name]
+                self._moved_in |= {group_of[each]: spell.first for each in gone if each in group_of}
+                total = max(spell.gateway.sensors - len(gone), spell.back)
+                spell = replace(spell, gateway=replace(spell.gateway, sensors=total))
+            spells.append(spell)
+        self._newest, self._unseen = replace(page, spells=tuple(spells)), earlier._unseen
+
     def note(self, summary: Summary) -> None:
         """Takes committed summaries in any order. A gateway that is only late is heard in revisions."""
         newest = self._newest.window if self._newest else -1
@@ -60,8 +83,8 @@ class Tracker:
         self._reported[advanced], self._heard[advanced] = summary.window, max(summary.window, newest + 1)
         self._unseen = self._unseen_before(summary.window)
         self.published = max(self.published, summary.window)
-        if summary.window > newest:
-            self._newest = decode(summary.outages) or self._newest
+        if summary.window > newest and (page := decode(summary.outages)):
+            self._newest, self._moved_in = page, {}
         if self._carrier and self._newest:
             self._carrier.note(self._newest)
 
@@ -80,9 +103,10 @@ class Tracker:
         for kept in self._carrier.owed(window) if self._carrier else ():
             before = with_carried(before, kept)
         silent = summary.silent_gateways[self._heard[summary.silent_gateways] < window]
-        lost = (
-            self._lost_devices.by_group(window, *heard, self._unseen_before(window), silent) if heard else {}
-        )
+        lost, index = dict[int, int](), self._layout.city.gateway_index
+        if heard:
+            out = [index[name] for name in _groups_out(before) if name in index]
+            lost = self._lost_devices.by_group(window, *heard, self._unseen_before(window), silent, out)
         spells = tuple(self._spells(before, silent.tolist(), lost, window))
         districts = {
             name for each in (*silent.tolist(), *lost) for name in self._adjacency.describe(each).districts
@@ -120,6 +144,8 @@ class Tracker:
         for gateway in silent.values():
             whole = self._adjacency.describe(gateway)
             spell = Spell(replace(whole, sensors=lost[gateway]) if gateway in lost else whole, window)
+            if whole.id in self._moved_in:  # It joins their outage, whose id it must not change.
+                spell = replace(spell, first=self._moved_in[whole.id], named=window)
             yield self._continued(spell, window, gateway in lost)
 
     def _counted(self, spell: Spell, gateway: int, lost: dict[int, int]) -> Spell:
@@ -136,6 +162,10 @@ class Tracker:
             until = max(until, heartbeat + 2 * self._hold)
         connected = spell.connected_windows + (window <= until)
         return replace(spell, end=None, connected_until=until, connected_windows=connected)
+
+
+def _groups_out(page: Record) -> list[str]:
+    return [each.gateway.id for each in page.spells if each.end is None and is_group(each.gateway.id)]
 
 
 def has_outage(summary: Summary) -> bool:

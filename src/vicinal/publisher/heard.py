@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from vicinal.alerts.judging.verdicts import LAG_S
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import Evidence, Reason
 from vicinal.core.quantities.channels import kind_of
@@ -10,7 +11,7 @@ from vicinal.core.timing import HOUR_S
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
-from vicinal.results.block import CADENCE_S_MAX, Block, Cause, DistrictRows, Doubt, Heard, View
+from vicinal.results.block import CADENCE_S_MAX, FLEETS_LEVEL, Block, Cause, DistrictRows, Doubt, Heard, View
 from vicinal.results.rollup import SIDES
 from vicinal.screening.memory import NEVER, Memory
 
@@ -184,15 +185,17 @@ def _doubted(
     """
     layout, shifts = indices.layout, np.zeros((indices.totals, 2))
     sensor, leq = layout.row_sensor, indices.total_is_leq
-    mean = _means(indices, current, np.where(doubted[sensor], _linear(indices, instead[sensor]), linear))[1]
+    other = _linear(indices, instead[sensor])
     believed = np.where(leq, energy(believed.astype(np.float64) * leq), believed)
-    for kind in np.unique(layout.city.kind[doubted]).tolist():
-        ours, rows = doubted & (layout.city.kind == kind), kind_of(layout.total_channel) == kind
-        usual = np.median(instead[ours])
-        without = np.where(mean == mean, mean, np.where(leq, energy(usual * leq), usual))
-        for side, sign in enumerate((1, -1)):
-            if (sign * (value[ours] - instead[ours]) > 0).any():
-                shifts[rows, side] = np.nan_to_num(sign * (believed[side] - without)[rows]).clip(0)
+    for side, sign in enumerate((1, -1)):
+        # Those that may be too high are replaced apart from those that may be too low, or they would cancel.
+        wrong = doubted & (sign * (value - instead) > 0)
+        mean = _means(indices, current, np.where(wrong[sensor], other, linear))[1]
+        for kind in np.unique(layout.city.kind[wrong]).tolist():
+            rows = kind_of(layout.total_channel) == kind
+            usual = np.median(instead[wrong & (layout.city.kind == kind)])
+            without = np.where(mean == mean, mean, np.where(leq, energy(usual * leq), usual))
+            shifts[rows, side] = np.nan_to_num(sign * (believed[side] - without)[rows]).clip(0)
     return shifts
 
 
@@ -210,10 +213,26 @@ def _missing(
     early = unread & _early(layout, memory, window) & (level >= 3)
     overdue = ~never & (unsound | unread & ~early & (window - memory.window >= patience + patience // 2))
     sensor, slow = layout.row_sensor, (memory.pace > 1) & (memory.pace < -NEVER)
+    if level >= FLEETS_LEVEL:
+        on_their_way = unread & ~unsound & received.reported[layout.city.gateway]
+        on_their_way &= _may_be_on_their_way(indices, memory, window)
+        overdue, slow = overdue & ~on_their_way, slow | on_their_way
     chosen = overdue[sensor], never[sensor], on_time & slow[sensor]
     counts = [layout.total_sums(each) for each in chosen]
     counts += [layout.total_sums(early[sensor])] if early.any() else []
     return np.column_stack(counts).astype(np.int32) if np.any(counts) else None
+
+
+def _may_be_on_their_way(indices: Indices, memory: Memory, window: int) -> Bools:
+    """The sensors whose next reading is not yet overdue, though a whole window has passed without one.
+
+    Some upload in batches. And a long window's only reading may have been taken just before its close.
+    """
+    wait = memory.usual_wait()
+    in_batches = (wait > np.maximum(memory.pace, 1)) & (window - memory.arrived < 1.5 * wait)
+    is_long = indices.layout.timing.window_s > LAG_S
+    just_late = is_long & (memory.count == 1) & (memory.window == window - 1)
+    return np.asarray(indices.on_hubs & in_batches | just_late)
 
 
 def _early(layout: Layout, memory: Memory, window: int) -> Bools:

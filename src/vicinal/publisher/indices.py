@@ -5,6 +5,7 @@ import numpy as np
 from vicinal.core.arrays import Ints
 from vicinal.core.quantities.channels import has_leq, is_leq, kind_of
 from vicinal.core.quantities.kinds import CHANNELS
+from vicinal.core.sensors.grouping import on_hubs
 from vicinal.core.settings.layout import Layout
 from vicinal.results.imputed_tails import tails_of
 
@@ -22,6 +23,7 @@ class Indices:
         self._members, self.gateway_size = np.concatenate(city.members), np.bincount(city.gateway)
         self._members_end = np.cumsum(self.gateway_size)
         self.has_leq = has_leq(layout.kinds)[city.kind]
+        self.on_hubs = on_hubs(city)
         self.tails = tails_of(layout.kinds)
         self.leq_sensor = layout.row_sensor[owned:]
         self.row_gateway = city.gateway[layout.row_sensor]

@@ -166,6 +166,12 @@ class Received:
             sums(indices.sensor_pair, self.sd, indices.pairs)[touched] ** 2
         )
 
+    def replace_errors(self, sensors: Ints, sd: Floats, pair_variance: Floats) -> None:
+        """Gives these part-filled sensors new errors, which add `pair_variance` to each pair's sum."""
+        self._replace_errors(sensors, pair_variance)
+        self.sd[sensors] = rounded_up(sd)
+        self.leq_sd[sensors] = rounded_up(LEQ_OVER_PLAIN * sd) * self.indices.has_leq[sensors]
+
     def add(
         self,
         window: int,

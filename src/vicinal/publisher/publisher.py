@@ -31,6 +31,7 @@ from vicinal.publisher import late_estimates
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
+from vicinal.publisher.hub_errors import set_hub_errors
 from vicinal.publisher.humidity import corrected
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
@@ -48,6 +49,7 @@ from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
 from vicinal.results.block import (
     APART,
+    FLEETS_LEVEL,
     NO_STANDING,
     ORIGINALS_LEVEL,
     Block,
@@ -295,7 +297,10 @@ class Publisher:
             self.estimator.observe(window, replace(seen, means=sound_means(block, self.layout)))
         with self._guard("screen", window):
             made_up = received.made_up[self.layout.city.gateway]
-            self.screen.memory.observe(window, received.mean, block.standing, made_up)
+            memory, arrived = self.screen.memory, max(window, self.outages.published + 1)
+            devices = np.flatnonzero(self._indices.on_hubs)
+            memory.observe_devices(window, devices, received.mean, received.count, arrived)
+            memory.observe(window, received.mean, block.standing, made_up, received.count)
         with self._guard("alerts", window):
             self.alerts.note(block.summary)
         with self._guard("outages", window):
@@ -417,25 +422,28 @@ class Publisher:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""
         standing = before or NO_STANDING
         with self._guard("screen", window):
-            muted = self.configuration.muted(window)
-            standing = self.screen.judge(
-                window, received.mean, received.suspect, muted, fresh, before, received.leq, self._rules
-            )
+            muted, level = self.configuration.muted(window), self.configuration.level
+            given = received.mean, received.suspect, muted, fresh, before, received.leq
+            standing = self.screen.judge(window, *given, self._rules, level)
             received.suspect[standing.sensor] = False  # Late witnesses may have cleared one.
             _mark(received, standing)
             count = received.fullness()
             part = np.flatnonzero(fresh & (count < self._indices.readings))
             part = part[received.reported[self.layout.city.gateway[part]]]
-            claimed = count[part], received.mean[part], received.sd[part], received.leq_sd[part]
-            absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
-            if received.joined:
-                absurd &= ~np.isin(part, received.joined)
-            if absurd.any():
-                received.overrule(part[absurd], sd[absurd])
-                city = self.layout.city
-                self._overruled |= {city.gateway_ids[each]: window for each in city.gateway[part[absurd]]}
+            claimed = set_hub_errors(received, self.screen.memory, part) if level >= FLEETS_LEVEL else part
+            self._overrule_absurd(window, received, claimed, count[claimed])
             allow_for_steps(received, self.screen.memory, window, part, steps)
         return standing
+
+    def _overrule_absurd(self, window: int, received: Received, part: Ints, count: Floats) -> None:
+        claimed = count, received.mean[part], received.sd[part], received.leq_sd[part]
+        absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
+        if received.joined:
+            absurd &= ~np.isin(part, received.joined)
+        if absurd.any():
+            received.overrule(part[absurd], sd[absurd])
+            city = self.layout.city
+            self._overruled |= {city.gateway_ids[each]: window for each in city.gateway[part[absurd]]}
 
     def _forget(self, window: int, standing: Standing) -> None:
         """Drops faulty sensors' past, which the estimator would take for an offset with a tight bound.

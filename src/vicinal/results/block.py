@@ -14,6 +14,8 @@ CADENCE_S_MAX = 900
 """Slow sensors may be this long between readings, unless they are known to take longer."""
 ORIGINALS_LEVEL = 4
 """From this level, a revision keeps `Summary.first_suspects` and `Block.first_stand_ins`."""
+FLEETS_LEVEL = 5
+"""From this level, blocks are built by the rules for unlike devices that `journal/fleets.md` lists."""
 
 
 class View(StrEnum):
@@ -64,6 +66,8 @@ class Doubt(IntEnum):
     """It leapt with all its gateway's sensors, and with no others."""
     REMOTE = 4
     """The same, with none near enough to tell. It may open an alert, until it turns `REWIRED`."""
+    SPLIT = 5
+    """It is on one of two levels that are interleaved. From level 5."""
 
 
 @dataclass(frozen=True)

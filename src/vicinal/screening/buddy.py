@@ -287,7 +287,7 @@ class BuddyCheck:
         links = self.neighbours.of(far)
         own, around, linked = x[far], x.take(links), place.take(links)
         joined = (linked >= 0) & (np.abs(around - own[:, None]) < ALIKE * margin)
-        label = _components(len(far), np.nonzero(joined)[0], linked[joined])
+        label = components(len(far), np.nonzero(joined)[0], linked[joined])
         size = np.bincount(label)
         patches = len(size)
         pairs, shared = np.unique(self._gateway[far].astype(np.int64) * patches + label, return_counts=True)
@@ -384,7 +384,7 @@ def _median(values: Floats) -> float:
     return float((ranked[(len(ranked) - 1) // 2] + ranked[len(ranked) // 2]) / 2)
 
 
-def _components(size: int, first: Ints, second: Ints) -> Ints:
+def components(size: int, first: Ints, second: Ints) -> Ints:
     """Numbers the connected parts of a graph with these edges, in the order of their lowest nodes."""
     root = np.arange(size)
     while len(first):

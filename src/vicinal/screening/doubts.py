@@ -60,6 +60,19 @@ class Doubts:
             instead[lone[odd]] = np.median(values[near[odd]], axis=1)
         return instead
 
+    def last_in_district(self, values: Floats, suspect: Bools, odd: Bools, district: Ints) -> Floats:
+        """`odd` sensors whose districts have no other sound reading to measure them against."""
+        check, instead = self._check, np.full(len(values), np.nan, np.float32)
+        if not (odd & ~suspect).any():
+            return instead
+        live = np.flatnonzero((values == values) & ~suspect)
+        last = live[odd[live] & (np.bincount(district[live])[district[live]] == 1)]
+        if len(last) and len(live) >= 3:
+            around = np.median(values[check.neighbours.among(last, live)], axis=1)
+            apart = np.abs(check.compared(values[last]) - check.compared(around)) > check.margin
+            instead[last[apart]] = around[apart]
+        return instead
+
     def overruling(self, values: Floats, old: Bools, pace: Ints, outvoted: Bools) -> Floats:
         """Quick sensors that are believed only because the `old` readings of slow ones were set aside.
 

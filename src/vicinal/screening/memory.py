@@ -21,6 +21,10 @@ NEVER = -(1 << 48)
 STEP_RATE, PEAK_RATE = np.float32(0.1), np.float32(0.03)
 SLOWING_MAX = 3
 """A gap between readings that is more than this many times the one before was an outage."""
+WAIT_FADING, FIRST_ARRIVALS = np.float32(0.98), 3
+"""What is left of a long wait after each arrival. Among so few arrivals, it need not have come twice."""
+TOUCH = "arrived", "arrivals", "longest_wait", "second_wait"
+"""The columns that a sensor keeps if it is moved."""
 
 
 @dataclass
@@ -60,16 +64,31 @@ class Memory:
     instead: Floats
     listed: Ints
     """The first window of which it was asked, heard or not."""
+    count: Ints
+    """The readings in that window."""
+    scatter: Floats
+    scatter_weight: Floats
+    """Fading sums of its `scatter_shown`, and of one."""
+    arrived: Ints
+    """The window in which its newest reading reached the nodes, however old it was."""
+    arrivals: Ints
+    """In how many windows that has happened, up to one more than `FIRST_ARRIVALS`."""
+    longest_wait: Floats
+    second_wait: Floats
+    """The two longest waits from one arrival to the next, in windows. They fade."""
     stated: Ints
     """The pace that the sensor list gives it, or zero. That replaces what its gaps suggest."""
     clean: Floats
     """Clean air reads less than this."""
+    grows: Bools
+    """Whether its readings scatter the more, the higher they are, as a concentration's do."""
 
     @classmethod
     def blank(cls, layout: Layout) -> "Memory":
         size, margins = len(layout.city), np.zeros(CODES, np.float32)
+        grows = np.zeros(CODES, bool)
         for kind in layout.kinds:
-            margins[kind.code] = kind.margin
+            margins[kind.code], grows[kind.code] = kind.margin, kind.transform == "root"
         return cls(
             window=np.full(size, NEVER),
             cadence=np.zeros(size, np.int64),
@@ -92,11 +111,26 @@ class Memory:
             doubt=np.zeros(size, np.uint8),
             instead=np.full(size, np.nan, np.float32),
             listed=np.full(size, -NEVER),
+            count=np.zeros(size, np.uint16),
+            scatter=np.zeros(size, np.float32),
+            scatter_weight=np.zeros(size, np.float32),
+            arrived=np.full(size, NEVER),
+            arrivals=np.zeros(size, np.uint8),
+            longest_wait=np.zeros(size, np.float32),
+            second_wait=np.zeros(size, np.float32),
             stated=-(-layout.city.period_s // layout.timing.window_s),
             clean=margins[layout.city.kind] / KNEES,
+            grows=grows[layout.city.kind],
         )
 
-    def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
+    def observe(
+        self,
+        window: int,
+        values: Floats,
+        standing: Standing,
+        made_up: Bools | bool = False,
+        counts: Ints | None = None,
+    ) -> None:
         """Takes any block, in any order. `values` is NaN where silent."""
         later = self.window < window
         new = later & (values == values)
@@ -120,6 +154,8 @@ class Memory:
         np.copyto(self.longest, np.maximum(gap, self.longest - 1), where=new & (self.window != NEVER))
         np.copyto(self.cadence, gap, where=new)
         np.copyto(self.made_up, made_up, where=new)
+        if counts is not None:
+            np.copyto(self.count, counts, where=new)
         self._note_extremes(values, new, cause == 0)
         np.fmax(self.value, self.earlier, out=self.former, where=new)
         np.copyto(self.earlier, self.value, where=new)
@@ -127,6 +163,43 @@ class Memory:
         np.minimum(self.listed, window, out=self.listed)
         np.copyto(self.window, window, where=new)
         self._take_stated()
+
+    def observe_devices(self, window: int, at: Ints, values: Floats, counts: Ints, arrived: int) -> None:
+        """Learns how the sensors `at` hubs scatter, and when they send. Call it before `observe`.
+
+        The window's new readings `arrived` in that later or equal window.
+        """
+        at = at[(self.window[at] < window) & (counts[at] > 0)]
+        shown = self.scatter_shown(at, values, counts)
+        again, shown = at[shown == shown], shown[shown == shown]
+        self.scatter[again] = (1 - STEP_RATE) * self.scatter[again] + shown
+        self.scatter_weight[again] = (1 - STEP_RATE) * self.scatter_weight[again] + 1
+
+        at = at[self.arrived[at] < arrived]
+        # A first upload shows for how long the device keeps its readings.
+        wait = arrived - np.where(self.arrivals[at] > 0, self.arrived[at], window)
+        longest, second = WAIT_FADING * self.longest_wait[at], WAIT_FADING * self.second_wait[at]
+        self.second_wait[at] = np.maximum(second, np.minimum(longest, wait))
+        self.longest_wait[at] = np.maximum(longest, wait)
+        self.arrived[at], self.arrivals[at] = arrived, np.minimum(self.arrivals[at], FIRST_ARRIVALS) + 1
+
+    def unit(self, at: Ints, values: Floats) -> Floats:
+        """What the scatter of these sensors is measured in, while they read these values."""
+        return np.where(self.grows[at], np.abs(values) + np.maximum(self.clean[at], 1e-6), 1)
+
+    def scatter_shown(self, at: Ints, values: Floats, counts: Ints) -> Floats:
+        """The variance of one reading that these sensors' steps to their new values show. NaN for a first."""
+        now, before = values[at], self.value[at]
+        step = (now - before) / self.unit(at, np.maximum(np.abs(now), np.abs(before)))
+        return np.asarray(step**2 / (1 / counts[at] + 1 / np.maximum(self.count[at], 1)))
+
+    def last_touch(self, at: Ints) -> Ints:
+        """The last window in which each of these sensors gave a sign of life."""
+        return np.maximum(self.window[at], self.arrived[at])
+
+    def usual_wait(self) -> Floats:
+        """The windows that may pass between two arrivals. A wait that has come only once was an outage."""
+        return np.where(self.arrivals <= FIRST_ARRIVALS, self.longest_wait, self.second_wait)
 
     def _note_extremes(self, values: Floats, new: Bools, sound: Bools) -> None:
         np.copyto(self.peak, np.fmax(values, self.peak + PEAK_RATE * (values - self.peak)), where=new)
@@ -155,12 +228,12 @@ class Memory:
         return {
             name: pack(column)
             for name, column in (vars(self) | {"id": _ids(layout), "place": _places(layout)}).items()
-            if name not in ("stated", "clean")
+            if name not in ("stated", "clean", "grows")
         }
 
     @classmethod
     def load(cls, layout: Layout, saved: dict[str, Column]) -> "Memory":
-        """`saved` may be of another layout. A sensor that is new or has moved starts afresh."""
+        """`saved` may be of another layout. A sensor that is new or has moved starts afresh, but for `TOUCH`."""
         memory = cls.blank(layout)
         if not saved:
             return memory
@@ -171,6 +244,8 @@ class Memory:
             now = np.radians(_places(layout)[:, to])
             north, east = (now - np.radians(unpack(saved["place"])[:, source])) * EARTH_RADIUS_M
             stayed = np.hypot(north, east * np.cos(now[0])) <= MOVED_M
+            for name in saved.keys() & TOUCH:
+                getattr(memory, name)[to] = unpack(saved[name])[source]
             to, source = to[stayed], source[stayed]
         for name, column in vars(memory).items():
             if name in saved:  # Earlier releases kept less.

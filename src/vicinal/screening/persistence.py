@@ -8,6 +8,12 @@ from vicinal.screening.neighbours import Neighbours
 REPEATS_MIN = 6
 CHANCE_MAX = 1e-9
 HABIT_AT_FIRST, HABIT_RATE = 0.5, 0.03
+LIVELY_HABIT = 0.4
+"""A sensor whose habit is under this has been seen to move in most windows."""
+STALL_MIN, STALL_SHARE, STALL_ODDS = 5, 0.05, 10
+"""A stall takes so many sensors, this share of all, and this many times those whose runs are shorter."""
+ALIKE_SHARE = 1 / 3
+"""If more of them share one value, it may be a floor or a rounding."""
 
 
 def improbable(repeats: Ints, habit: Floats, peers: float) -> Bools:
@@ -26,6 +32,21 @@ def repeat_chance(habit: Floats, peers: float) -> Floats:
 def frozen(repeats: Ints, habit: Floats) -> Bools:
     """Whether it was seen to move, and has stopped. Its peers may have stopped too."""
     return (repeats >= REPEATS_MIN) & (habit < HABIT_AT_FIRST / 2)
+
+
+def stalled(values: Floats, repeats: Ints, habit: Floats, stuck: Bools) -> Bools:
+    """The sensors that used to move, if many stopped in one round at unlike values, as when a cloud stalls.
+
+    Calm air gives runs of every length, and a floor or a ceiling gives one value. Those that are already
+    `stuck` count too, for as long as they repeat.
+    """
+    together = (habit < LIVELY_HABIT) & (repeats >= REPEATS_MIN - 1) & (stuck | (repeats <= REPEATS_MIN + 1))
+    shorter = np.count_nonzero((habit < HABIT_AT_FIRST) & (repeats > 1) & (repeats < REPEATS_MIN - 1))
+    count = np.count_nonzero(together)
+    if count < max(STALL_MIN, STALL_SHARE * np.count_nonzero(values == values), STALL_ODDS * shorter):
+        return np.zeros(len(values), bool)
+    commonest = np.unique(values[together], return_counts=True)[1].max()
+    return np.asarray(together & (repeats >= REPEATS_MIN) & (commonest <= ALIKE_SHARE * count))
 
 
 def next_habit(habit: Floats, ended_run: Ints) -> Floats:

@@ -8,18 +8,20 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from vicinal.core import levels
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.quantities.sentinels import sentinels
 from vicinal.core.sensors.grouping import failing_together, on_hubs
 from vicinal.core.settings.layout import Layout
 from vicinal.core.settings.rules import Rule
-from vicinal.results.block import Cause, Doubt, Standing
+from vicinal.results.block import FLEETS_LEVEL, Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, TIE, BuddyCheck, Scores
 from vicinal.screening.doubts import Doubts
 from vicinal.screening.dropouts import Dropouts, before_leap
 from vicinal.screening.memory import Memory
-from vicinal.screening.persistence import frozen, improbable, rounded, saturated
+from vicinal.screening.persistence import REPEATS_MIN, frozen, improbable, rounded, saturated, stalled
+from vicinal.screening.split import other_level
 
 PATIENCE_S, STRIKES_MIN = 60, 6
 """A sensor is suspect once it has been odd for this long and in this many windows, or at once if grossly."""
@@ -89,6 +91,7 @@ class Screen:
         before: Standing | None = None,
         leq: Floats | None = None,
         rules: Sequence[Rule] = (),
+        level: int = levels.NEWEST,
     ) -> Standing:
         """Arrays have an entry for each sensor. `values` is NaN where silent. Gateways give `flagged`.
 
@@ -106,7 +109,8 @@ class Screen:
             strikes, cause, since = before.spread(size)
             cause[judged & (cause == Cause.MUTED)] = Cause.NONE
         current = np.where(muted, np.nan, values)
-        scores, overruled = self._check(window, current, judged, (cause | memory.cause) > 0, leq, rules)
+        suspect = (cause | memory.cause) > 0
+        scores, overruled = self._check(window, current, judged, suspect, leq, rules, level)
         unwitnessed = np.isnan(scores.score) & (cause > 0) & ~flagged
         at = np.flatnonzero(
             judged
@@ -126,7 +130,7 @@ class Screen:
         cause[muted], strikes[muted] = Cause.MUTED, 0
         since[at] = np.where(memory.cause[at] > 0, np.minimum(memory.since[at], window), window)
         doubt, instead = self._doubts(
-            window, current, values == values, judged, strikes, cause, overruled, before
+            window, current, values == values, judged, strikes, cause, overruled, before, level
         )
         listed = np.flatnonzero(strikes | cause | doubt)
         last_read = np.full(size, np.nan, np.float32)
@@ -159,6 +163,7 @@ class Screen:
         cause: Ints,
         overruled: Floats,
         before: Standing | None,
+        level: int,
     ) -> tuple[Ints, Floats]:
         """Each sensor's `Standing.doubt` and `instead`. One that is silent keeps its own."""
         memory, suspect = self.memory, cause > 0
@@ -166,7 +171,7 @@ class Screen:
         np.copyto(doubt, memory.doubt, where=judged)
         np.copyto(instead, memory.instead, where=judged)
         news = judged & (memory.window < window)
-        for sensors, _, doubts, *_ in self._checks:
+        for sensors, check, doubts, *_ in self._checks:
             if not judged[sensors].any():
                 continue
             own, was, held = current[sensors], doubt[sensors], instead[sensors]
@@ -187,16 +192,25 @@ class Screen:
                 gap = age * (news[sensors] & (was == Doubt.REMOTE))
                 rewired, remote = doubts.after_round(own, age * ~heard[sensors], gap, rewired, remote)
             standing = ~judged[sensors] & (was == Doubt.OVERRULING), ~heard[sensors] & (was == Doubt.LONE)
+            lone, split = doubts.lone(own, suspect[sensors]), np.full(len(sensors), np.nan)
+            if level >= FLEETS_LEVEL:
+                district, odd = self._layout.city.district[sensors], strikes[sensors] > 0
+                lone = np.fmax(lone, doubts.last_in_district(own, suspect[sensors], odd, district))
+                # A slow sensor's last reading may differ from the others' only by its age.
+                read, still = np.where(heard[sensors], own, np.nan), memory.repeats[sensors] >= REPEATS_MIN
+                split = other_level(check, read, suspect[sensors], still)
+                split = np.where(~heard[sensors] & (own == own) & (was == Doubt.SPLIT), held, split)
             found = (
                 np.where(remote, np.nan, rewired),
+                split,
                 np.where(standing[0], held, overruled[sensors]),
-                np.where(standing[1], held, doubts.lone(own, suspect[sensors])),
+                np.where(standing[1], held, lone),
                 rewired,
             )
             chosen = [np.isfinite(each) for each in found]
             if not (was.any() or np.any(chosen)):
                 continue
-            sorts = [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE, Doubt.REMOTE]
+            sorts = [Doubt.REWIRED, Doubt.SPLIT, Doubt.OVERRULING, Doubt.LONE, Doubt.REMOTE]
             doubt[sensors] = np.select(chosen, sorts, Doubt.NONE)
             instead[sensors] = np.select(chosen, found, np.nan)
         doubt[(cause == Cause.MUTED) | (cause == Cause.SENTINEL)] = Doubt.NONE
@@ -210,10 +224,11 @@ class Screen:
         suspect: Bools,
         leq: Floats | None,
         rules: Sequence[Rule],
+        level: int,
     ) -> tuple[Scores, Floats]:
         """The scores, and `Doubts.overruling`. The score of a stuck sensor, and of a sentinel, is gross.
 
-        It gives `values` the last readings of the slow sensors, and takes the sentinels out.
+        It gives `values` the last readings of the slow sensors, and takes out sentinels and stalled sensors.
         """
         memory = self.memory
         size = len(values)
@@ -235,6 +250,8 @@ class Screen:
                 coded, at[dropouts.find(memory, window, values.take(at), current.take(at), its)]
             )
         values[coded] = np.nan
+        stall = self._stalled(values) if level >= FLEETS_LEVEL else coded[:0]
+        values[stall] = np.nan
         for checks in self._checks:
             sensors, check, doubts, *_ = checks
             own = values.take(sensors)
@@ -261,7 +278,8 @@ class Screen:
                 found.score[late] = np.nan
             if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
                 at = sensors[repeating]
-                peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)
+                others = np.setdiff1d(sensors, stall, assume_unique=True) if len(stall) else sensors
+                peers = np.count_nonzero(memory.repeats.take(others) > 0) / np.count_nonzero(own == own)
                 too_long = improbable(memory.repeats[at] + 1, memory.habit[at], peers)
                 too_long |= memory.cause[at] == Cause.STUCK
                 stuck = repeating[too_long & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
@@ -274,8 +292,19 @@ class Screen:
                 column[sensors[odd]] = getattr(found, name)[odd]
         chronic = self._chronic(window, values, same)
         scores.score[chronic], scores.cause[chronic] = np.inf, memory.cause[chronic]
+        scores.score[stall], scores.cause[stall] = np.inf, Cause.STUCK
         scores.score[coded], scores.cause[coded] = np.inf, Cause.SENTINEL
         return scores, overruled
+
+    def _stalled(self, values: Floats) -> Ints:
+        """The sensors that have stopped changing together. They neither vote nor witness."""
+        memory, found = self.memory, [np.zeros(0, np.int64)]
+        repeats = np.where(values == memory.value, memory.repeats, 0)
+        if repeats.max(initial=0) >= REPEATS_MIN:
+            for at in (each.sensors for each in self._checks):
+                given = values[at], repeats[at], memory.habit[at], memory.cause[at] == Cause.STUCK
+                found.append(at[stalled(*given)])
+        return np.concatenate(found)
 
     def _chronic(self, window: int, values: Floats, same: Bools) -> Ints:
         """The old suspects that repeat an odd value. Zero is none while sound sensors read it too."""

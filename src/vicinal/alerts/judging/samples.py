@@ -266,8 +266,10 @@ def _suspects(
     read = np.select([fresh, slow], [read, last_read], np.nan)
     pull = linear(read, leq) - linear(np.where(np.isnan(estimate), mean[at], estimate), leq)
     pull = (np.nan_to_num(pull)[:, None] * rollup.SIDES).clip(0)
-    # A dead value shows no change of the air, and outvotes no sound sensor.
-    fresh &= (suspects.cause[ours] != Cause.SENTINEL.value) & ~np.isin(suspects.read[ours], DEAD)
+    # A dead or frozen value shows no change of the air, and outvotes no sound sensor.
+    fresh &= ~np.isin(suspects.cause[ours], (Cause.SENTINEL, Cause.STUCK)) & ~np.isin(
+        suspects.read[ours], DEAD
+    )
     return at, layout.city.names(sensor), np.column_stack([pull, pull * fresh[:, None], fresh])
 
 

@@ -136,7 +136,7 @@ class Judge:
         self._clear_weights = self._knot_weights(CLEAR_CONFIDENCE)
         spans = np.array([windows_in(layout, terms.average_s) for terms, _ in self.keys])
         holds = np.array([windows_in(layout, terms.duration_s) for terms, _ in self.keys])
-        self.lag = windows_in(layout, LAG_S) if layout.timing.window_s <= LAG_S else 0
+        self.lag = windows_in(layout, LAG_S)
         """How many windows may be without readings because those come late."""
         self.channel = self.sampler.channel[self.series_row]
         self._limits = limits_of(layout.kinds)[self.channel].T

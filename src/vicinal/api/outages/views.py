@@ -56,6 +56,8 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
     gateways = [_gateway(views, each, labels.get(each.gateway.id, {})) for each in poles]
     for gateway in gateways if is_open else ():
         gateway.districts = tuple(found.listed.get(gateway.id, gateway.districts))
+    # A group that is back says nothing of the hubs' present state.
+    silent = [each for each in groups if each.end == FOREVER] or groups
     outage = Outage(
         id=incident.id,
         state="open" if is_open else "merged" if incident.merged else "ended",
@@ -69,7 +71,7 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
         complete=found.is_complete(incident, together_windows(timing)),
         link=f"{views.link()}#outage={incident.id}",
         devices=_devices(groups),
-        hubs_silent=2 * sum(not each.connected for each in groups) > len(groups),
+        hubs_silent=2 * sum(not each.connected for each in silent) > len(silent),
     )
     _summarise(views, outage)
     return outage
@@ -77,7 +79,7 @@ def _outage(views: Views, labels: Mapping[str, Labelled], found: Findings, incid
 
 def _devices(groups: Sequence[Silence]) -> list[OutageDevices]:
     by_district = defaultdict[str, list[Silence]](list)
-    for each in groups:
+    for each in (each for each in groups if each.gateway.sensors):
         by_district[each.gateway.districts[0]].append(each)
     found = [
         OutageDevices(

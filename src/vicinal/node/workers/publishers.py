@@ -81,6 +81,7 @@ class Publishers:
             successor = self._make(configuration)
             self._carry(self._current, successor)
             successor.alerts.succeed(self._current.alerts)
+            successor.outages.succeed(self._current.outages, self._current.screen.memory)
             self._earlier, self._earlier_has_model, self._idle_windows = self._current, True, 0
             self._current, self.successions = successor, self.successions + 1
         self._configuration = configuration
