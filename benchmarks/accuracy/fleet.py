@@ -12,6 +12,7 @@ import numpy as np
 from vicinal.alerts import state
 from vicinal.core import levels
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.quantities.channels import is_leq
 from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.sensors.city import City
 from vicinal.core.sensors.grouping import grouped
@@ -124,7 +125,11 @@ class Fleet:
     def held(self, block: Block, truth: Floats, confidence: float = 0.95) -> tuple[Bools, Bools]:
         """Whether the bound of each estimated sensor holds its true average, and then each district's."""
         layout, found = self.layout, []
-        totals = layout.total_sums(truth[layout.row_sensor]) / layout.total_size
+        rows = truth[layout.row_sensor]
+        totals = layout.total_sums(rows) / layout.total_size
+        if len(rows) > len(truth):  # Decibels have rows for their Leq too.
+            leq = 10 * np.log10(layout.total_sums(10 ** (rows / 10)) / layout.total_size)
+            totals = np.where(is_leq(layout.total_channel), leq, totals)
         for values, true in (
             (sensor_values(layout, block.sensors, confidence), truth),
             (district_values(layout, block.summary.districts, confidence), totals),

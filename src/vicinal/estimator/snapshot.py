@@ -60,6 +60,8 @@ class Saved(Fitted, kw_only=True):
     # Releases before level 3 lack these, and pass over them.
     habits: dict[int, SavedArray] = msgspec.field(default_factory=dict)
     stations: tuple[SavedArray, SavedArray] | None = None
+    # Releases before level 5 lack this, and pass over it.
+    makers: SavedArray | None = None
 
 
 class SavedEstimator(msgspec.Struct):
@@ -89,6 +91,7 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             glimpses=SavedArray.of(model.glimpses.sums, "<f4"),
             habits={hour: SavedArray.of(means, "<f2") for hour, means in model.lasting.habits.hours.items()},
             stations=_dump_stations(model.lasting.stations),
+            makers=SavedArray.of(model.lasting.makers.sums, "<f4"),
         )
     return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
 
@@ -157,6 +160,8 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
         calibrations.doubt[wanted] = carried(doubt)
     if saved.glimpses:
         model.glimpses.sums[:, wanted] = carried(saved.glimpses)
+    if saved.makers:
+        model.lasting.makers.sums[:, wanted] = carried(saved.makers)
     for hour, means in sorted(saved.habits.items()):
         model.lasting.habits.of_hour(hour)[wanted] = carried(means)
     if saved.stations:

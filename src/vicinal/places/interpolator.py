@@ -94,6 +94,11 @@ class Interpolator:
             fields.append(Field(spec, network, sensors, surface))
         return fields
 
+    def with_sensors(self, fields: list[Field], sensors: SensorRows) -> list[Field]:
+        """The same fields, with other bounds for the same sensors."""
+        pairs = zip(fields, self._rows.values(), strict=True)
+        return [replace(field, sensors=sensors.take(rows)) for field, rows in pairs]
+
     def rows(self, fields: list[Field], spots: Spots, purpose: Purpose = Purpose.RESULT) -> SensorRows:
         """Each spot's row for the first of `Layout.place_channels`, then for the second, and so on."""
         return self.joined([_rows_for(purpose, field, spots[field.spec.code]) for field in fields])

@@ -7,19 +7,22 @@ from vicinal import native
 from vicinal.core.arrays import Floats, Ints
 
 LEAF_POINTS = 16
+NUDGE = 4e-9
+"""Points are moved by up to this, each in its own way, so that both trees put equally near ones in one order."""
 
 
 class Tree:
     def __init__(self, points: Floats) -> None:
         self.points = np.ascontiguousarray(points, np.float64)
         self._compiled = native.compiled
+        points = self.points + NUDGE * (np.outer(np.arange(len(points)), np.sqrt([2, 3, 5])) % 1)
         if self._compiled:
             nodes = 1 << ((len(points) - 1) // LEAF_POINTS).bit_length()
             numbered = np.ascontiguousarray(np.column_stack([points, np.arange(len(points))]))
             self._arrays = numbered, np.zeros(nodes), np.zeros(nodes, np.uint8)
             self._compiled.arrange_tree(*self._arrays)
         else:
-            self._scipy_tree = KDTree(self.points)
+            self._scipy_tree = KDTree(points)
 
     def nearest(self, spots: Floats, count: int) -> tuple[Floats, Ints]:
         """(spots, count): the distances and numbers of so many points, or of all, nearest first."""

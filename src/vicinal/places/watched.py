@@ -12,21 +12,28 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import Reason
 from vicinal.core.quantities.kinds import DERIVED_FROM
-from vicinal.core.sensors.places import geocentric_m
+from vicinal.core.sensors.places import Places, geocentric_m
 from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.core.settings.layout import Layout
 from vicinal.core.settings.rules import Rule
+from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.spread import KNOTS
+from vicinal.estimator.plume.room import SLACK
+from vicinal.estimator.plume.tally import USUAL
+from vicinal.places.interpolator import SOURCE_REACH
 from vicinal.places.kriging import Neighbourhoods
 from vicinal.places.listed import PlaceRows
 from vicinal.places.surface import Network
-from vicinal.results.block import Block, Cause, Doubt, SensorRows, View, Watched
+from vicinal.results.block import FLEETS_LEVEL, Block, Cause, Doubt, SensorRows, View, Watched
 from vicinal.results.rollup import SIDES
 
 SHARPEST = 0
 """Among `kriging.VARIOGRAMS`."""
+HOLE_MIN = 3
+"""A place is in a hole if so many of its nearest sensors are overdue."""
 WEIGHT_MIN = 0.01
 """A sensor with less has nearer ones between it and the place."""
 
@@ -38,6 +45,7 @@ class _Around(NamedTuple):
     rows: Ints
     """The channel's sensor rows."""
     home: Ints
+    spacing_m: float
 
 
 class WatchedPlaces:
@@ -46,22 +54,31 @@ class WatchedPlaces:
         self._xyz_m: Floats = np.zeros((0, 3))
         self._around: list[_Around] = []
 
-    def of(self, block: Block, rows: PlaceRows, configuration: CellConfiguration) -> Watched | None:
-        """`rows` are of all the configuration's places."""
+    def among(self, places: Places) -> list[int]:
+        """Those that rules name, in the order of their ids."""
+        return [places.index[name] for name in self._named if name in places.index]
+
+    def of(
+        self, block: Block, rows: PlaceRows, configuration: CellConfiguration, waiting: Bools
+    ) -> Watched | None:
+        """`rows` are of the configuration's places, and `waiting` is as for those."""
         places = configuration.places
-        if not (ids := [name for name in self._named if name in places.index]):
+        if not (listed := self.among(places)):
             return None
-        listed = [places.index[name] for name in ids]
+        ids, is_strict = [places.ids[each] for each in listed], configuration.level >= FLEETS_LEVEL
         self._move_to(places.xyz_m[listed])
         chosen = np.arange(len(rows.published.mean)).reshape(-1, len(places))[:, listed].ravel()
         own, sensors = rows.published.take(chosen), _Sensors(block, self._layout)
-        offsets, lesser = (
-            _offsets(each.take(chosen) if each else own) for each in (rows.for_verdicts, rows.for_endings)
-        )
+        offsets, lesser = (_offsets(each or own) for each in (rows.for_verdicts, rows.for_endings))
+        if is_strict:  # A verdict has all the room for hot spots that readers get by default.
+            usual = _offsets(rows.for_results or own)[:, :, np.minimum(range(KNOTS), USUAL)]
+            offsets = np.maximum(offsets, usual)
         pairs, shifts = [], []
         for first, around in zip(range(0, len(offsets), len(ids)), self._around, strict=False):
             part, (near, weights) = slice(first, first + len(ids)), sensors.weights(around)
             reach = np.nan_to_num((sensors.ends(near, weights) - own.mean[part, None]) * SIDES)
+            if is_strict:
+                reach[:, 1] = np.maximum(reach[:, 1], self._room_in_holes(block, around, waiting))
             for each in offsets, lesser:
                 each[part] = np.maximum(each[part], reach[:, :, None])
             shift = (weights * sensors.excess(near, own.mean[part])).T
@@ -79,6 +96,17 @@ class WatchedPlaces:
         unshown = np.nan_to_num(offsets - lesser).clip(0) if has_unshown else None
         return Watched(ids, own.mean, offsets, *columns, np.hstack(shifts).astype(np.float32), unshown)
 
+    def _room_in_holes(self, block: Block, around: _Around, waiting: Bools) -> Floats:
+        """A whole source's, for each place amid overdue sensors.
+
+        Their own bounds may do without it, since a run may have some misses. A verdict is about one place.
+        """
+        spec = self._layout.kinds[self._layout.row_channel[around.rows[0]]]
+        near = around.rows[around.spots.near[:HOLE_MIN]]
+        in_hole = ((block.sensors.count[near] == 0) & ~waiting[near]).all(axis=0)
+        reached = around.spots.away[0] * around.spacing_m <= SOURCE_REACH * spec.source_width_m
+        return np.where(in_hole & reached, SLACK * strength(spec), 0)
+
     def _move_to(self, xyz_m: Floats) -> None:
         if np.array_equal(xyz_m, self._xyz_m):
             return
@@ -92,7 +120,8 @@ class WatchedPlaces:
             )
             if members.any():
                 home = layout.row_total[rows[members][KDTree(at[members]).query(xyz_m)[1]]]
-            found.append(_Around(Network(at).around(xyz_m), rows, home))
+            network = Network(at)
+            found.append(_Around(network.around(xyz_m), rows, home, network.spacing_m))
         self._xyz_m, self._around = xyz_m, found
 
 

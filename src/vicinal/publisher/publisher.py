@@ -220,10 +220,12 @@ class Publisher:
                 block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         if self.configuration.places:
-            rows = self._place_rows(block, overloaded or late_estimates.is_unestimated(block))
+            waiting = self.screen.memory.between_readings(window)[self.layout.row_sensor]
+            waiting &= (block.sensors.count == 0) & (self.configuration.level >= FLEETS_LEVEL)
+            rows = self._place_rows(block, overloaded or late_estimates.is_unestimated(block), waiting)
             block = replace(block, places=rows.published)
             with self._guard("alerts", window):
-                watched = self._watched.of(block, rows, self.configuration)
+                watched = self._watched.of(block, rows, self.configuration, waiting)
                 block = replace(block, summary=replace(block.summary, watched=watched))
         with self._guard("alerts", window):
             block = self._with_heard(block, received)
@@ -243,11 +245,12 @@ class Publisher:
         new = replace(new, summary=with_derived(summary, self.layout))
         return _with_alerts(new, self.alerts.decide(new.summary))
 
-    def _place_rows(self, block: Block, overloaded: bool) -> PlaceRows:
-        places, watched = self.configuration.places, any(rule.places for rule in self._rules)
+    def _place_rows(self, block: Block, overloaded: bool, waiting: Bools) -> PlaceRows:
+        places = self.configuration.places
         if not overloaded:
             with self._guard("estimator", block.summary.window):
-                return self.places.rows(places, block.view(View.SCREENED), block.summary.suspects, watched)
+                given = block.view(View.SCREENED), block.summary.suspects, self._watched.among(places)
+                return self.places.rows(places, *given, waiting)
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
         count = len(places) * len(self.layout.place_channels)
         return PlaceRows(SensorRows.unknown(count, reason, limits_of(self.layout.kinds)))
@@ -267,9 +270,8 @@ class Publisher:
         if received.reclaimed:
             fresh[received.reclaimed] |= (received.figures() != figures).any(axis=0)[received.reclaimed]
         standing = self._screened(window, received, fresh, block.standing, block.steps)
-        new = with_means(
-            revised_block(block, received, standing, fresh), received.with_means, self.configuration
-        )
+        new = revised_block(block, received, standing, fresh, self.configuration.level)
+        new = with_means(new, received.with_means, self.configuration)
         return self._completed(new, block, whole, received)
 
     def _completed(self, block: Block, previous: Block, whole: Summary, received: Received) -> Block:

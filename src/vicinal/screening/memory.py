@@ -213,6 +213,11 @@ class Memory:
         at = at[self.window[at] != NEVER]
         self.pace[at] = self.cadence[at] = self.longest[at] = self.stated[at]
 
+    def between_readings(self, window: int) -> Bools:
+        """The slow sensors whose next reading is not yet due."""
+        is_slow = (self.pace > 1) & (self.pace < -NEVER)
+        return np.asarray(is_slow & (window - self.window <= self.pace + self.pace // 4))
+
     def stands_for(self, window: int) -> Ints:
         """How many windows each sensor's reading in this one stands for. A first reading has only its own."""
         since_last = np.minimum(window - self.window, SLOWING_MAX * self.cadence)

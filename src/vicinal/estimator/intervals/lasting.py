@@ -1,4 +1,4 @@
-"""The least reach of a bound, for errors that last: of habits, steps, stations and strangers."""
+"""The least reach of a bound, for errors that last: of habits, makers, steps, stations and strangers."""
 
 from dataclasses import replace
 
@@ -14,6 +14,7 @@ from vicinal.estimator.intervals import steps, strangers
 from vicinal.estimator.intervals.edges import SLACK
 from vicinal.estimator.intervals.habits import BY_KNOT, Habits
 from vicinal.estimator.intervals.quantiles import DISTRICT, SENSOR
+from vicinal.estimator.intervals.makers import Makers
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -31,6 +32,7 @@ class LastingErrors:
     def __init__(self, members: Members, geometry: Geometry, history: History) -> None:
         self._members, self._geometry, self._history = members, geometry, history
         self.habits, self.stations = Habits(members, geometry), Stations(members, geometry, history)
+        self.makers = Makers(members, geometry, history)
 
     def observe(self, window: int, seen: Observations, read: Floats) -> None:
         """Call it once the history has the window. `read` has each sensor's reading, suspect or not."""
@@ -46,6 +48,7 @@ class LastingErrors:
     def convert(self, conversion: Conversion) -> None:
         self.habits.convert(conversion)
         self.stations.convert(conversion)
+        self.makers.convert(conversion)
 
     def allowed_for(
         self, window: int, field: PosteriorField, values: Floats, read: Floats, sound: Bools, published: int
@@ -64,6 +67,7 @@ class LastingErrors:
         least = np.maximum(
             likely, BY_KNOT * real(self.habits.reach(window, values, field, silent_s)[:, :, None])
         )
+        least = np.maximum(least, self.makers.reach(window, values, field) * sound)
         if stays := steps.reach(self._geometry, self._history, window, values, field, members.window_s):
             least = np.maximum(least, real(self._stayed(stays, field, published) * sound))
         if (unheard & sound).any():

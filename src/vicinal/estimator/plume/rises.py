@@ -19,6 +19,9 @@ NEAR, THINNED, LIVE_MIN = 16, 4, 4
 DOUBT, SHARED, SD_MIN = 2.5, 0.25, 0.001
 """The test's margin in deviations, the share of the weather's variance that neighbours have in common, and
 its least deviation, as a share of the stated strength."""
+LONE_WIDTHS = 1.0
+"""If the second nearest live sensor is further by so many widths of a source, the nearest would rule a
+source out by itself. It may be blocked, so a source that passes without it passes."""
 ALL_MAX = 2000
 """Of more live sensors, only those in the clusters around the targets are looked at."""
 SAMPLE, QUANTILE, QUANTILE_Z = 64, 0.8, 1.28
@@ -68,10 +71,11 @@ class Rises:
         trace = np.exp((fading * np.square(near_m.T, dtype=np.float32, order="C")).clip(-30))
         trace -= np.exp((fading * np.square(beyond_m, dtype=np.float32)).clip(-30))
         trace = trace.clip(0) * (rise == rise)
-        size, total = np.einsum("wnp,wnp->wp", trace, trace) + 1e-24, trace.sum(axis=1)
-        shown = np.einsum("wnp,np->wp", trace, zeroed(rise)).clip(0)
-        error = np.hypot(sd, SD_MIN * stated) * np.sqrt((1 - SHARED) * size + SHARED * total**2)
-        return (shown + DOUBT * error) / size, beyond_m
+        rise, sd = zeroed(rise), np.hypot(sd, SD_MIN * stated)
+        peaks = _passing(trace, rise, sd)
+        lone = np.flatnonzero(near_m[:, 1] - near_m[:, 0] > LONE_WIDTHS * widths_m[-1])
+        peaks[:, lone] = np.maximum(peaks[:, lone], _passing(trace[:, 1:, lone], rise[1:, lone], sd[lone]))
+        return peaks, beyond_m
 
     def _over_weather(self, near: Ints, far: Ints, age: Floats, stated: float) -> tuple[Floats, Floats]:
         """(near, places): their rises in each place's `age`, over the median `far` one. Then deviations."""
@@ -95,6 +99,13 @@ class Rises:
         heard = np.count_nonzero(sizes == sizes, axis=1)
         sd = np.sort(sizes)[np.arange(len(first)), (QUANTILE * heard).astype(int)] / QUANTILE_Z
         return rise.T.copy(), np.where(heard >= LIVE_MIN, sd, stated)[span]
+
+
+def _passing(trace: Floats, rise: Floats, sd: Floats) -> Floats:
+    """(widths, places): the peak that fits best, plus its error. `trace` is (widths, near, places)."""
+    size, total = np.einsum("wnp,wnp->wp", trace, trace) + 1e-24, trace.sum(axis=1)
+    shown = np.einsum("wnp,np->wp", trace, rise).clip(0)
+    return np.asarray((shown + DOUBT * sd * np.sqrt((1 - SHARED) * size + SHARED * total**2)) / size)
 
 
 def _around(geometry: Geometry, is_live: Bools, targets: Ints) -> Ints:

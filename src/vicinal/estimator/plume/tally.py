@@ -49,6 +49,12 @@ class Silent(NamedTuple):
     walled: Floats
     """The share of that `most` which a source beside it can have, whatever the live sensors read."""
 
+    def only(self, some: Ints, published: int) -> "Silent":
+        """These targets, of which so many are `published`."""
+        district = np.unique(self.district[some], return_inverse=True)[1]
+        given = self.xy_m[some], self.depth_m[some], self.age[some], self.most[:, some]
+        return Silent(*given, district, None, published, self.walled[some])
+
     @property
     def spared(self) -> Ints:
         """How many may miss, at the knots and then `BETWEEN` them."""
