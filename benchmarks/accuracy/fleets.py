@@ -105,8 +105,9 @@ def scores(story: Story) -> tuple[Floats, Floats]:
     held, widths = [], []
     for fleet, block, truth in story:
         held.append([fleet.held(block, truth, each) for each in CONFIDENCES])
-        both = sensor_values(fleet.layout, block.sensors, 0.95), district_values(
-            fleet.layout, block.summary.districts, 0.95
+        both = (
+            sensor_values(fleet.layout, block.sensors, 0.95),
+            district_values(fleet.layout, block.summary.districts, 0.95),
         )
         widths.append([(each.hi - each.lo)[each.hi > each.lo] for each in both])
     coverage = [

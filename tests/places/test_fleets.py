@@ -54,7 +54,9 @@ def test_a_places_alert_ends_among_slow_devices(count):
     fleet = watching(side_m * np.array([(0.3, 0.3), (0.5, 0.7), (0.7, 0.4)]), count, side_m)
     opened = set()
     for window in range(50):
-        block = fleet.publish(in_turn(fleet, fleet.air(np.interp(window, (10, 14, 26, 30), (10, 150, 150, 10)))))
+        block = fleet.publish(
+            in_turn(fleet, fleet.air(np.interp(window, (10, 14, 26, 30), (10, 150, 150, 10))))
+        )
         opened |= open_alerts(block)
     assert len(opened) == 3 and not open_alerts(block)
 

@@ -56,7 +56,9 @@ class ListedPlaces:
             return PlaceRows(published)
         if waiting.any():
             fields = interpolator.with_sensors(fields, _without_room(screened, waiting))
-        return PlaceRows(published, *(interpolator.rows(fields, self._watched_spots, each) for each in Purpose))
+        return PlaceRows(
+            published, *(interpolator.rows(fields, self._watched_spots, each) for each in Purpose)
+        )
 
 
 def _without_room(sensors: SensorRows, waiting: Bools) -> SensorRows:

@@ -14,13 +14,13 @@ from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import Reason
+from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.spread import KNOTS
 from vicinal.core.quantities.kinds import DERIVED_FROM
 from vicinal.core.sensors.places import Places, geocentric_m
 from vicinal.core.settings.configuration import CellConfiguration
 from vicinal.core.settings.layout import Layout
 from vicinal.core.settings.rules import Rule
-from vicinal.core.bounds.events import strength
-from vicinal.core.bounds.spread import KNOTS
 from vicinal.estimator.plume.room import SLACK
 from vicinal.estimator.plume.tally import USUAL
 from vicinal.places.interpolator import SOURCE_REACH

@@ -37,7 +37,10 @@ def with_kept_room(
         if indices.total_is_leq[total]:
             loudest = np.fmax.reduce(sensors.mean[left], initial=mean)
             gain = energy(loudest - mean) * (energy(np.array(peak)) - 1) * reached / len(rows)
-            most, had = level_db(1 + gain), level_db(1 + energy(earlier.mean[total] - mean) * (energy(had) - 1))
+            most, had = (
+                level_db(1 + gain),
+                level_db(1 + energy(earlier.mean[total] - mean) * (energy(had) - 1)),
+            )
         else:
             most = peak * reached / len(rows)
         offsets[total, 1] = np.maximum(up, np.minimum(had, most + down))

@@ -43,7 +43,9 @@ def stalled(values: Floats, repeats: Ints, habit: Floats, stuck: Bools) -> Bools
     together = (habit < LIVELY_HABIT) & (repeats >= REPEATS_MIN - 1) & (stuck | (repeats <= REPEATS_MIN + 1))
     shorter = np.count_nonzero((habit < HABIT_AT_FIRST) & (repeats > 1) & (repeats < REPEATS_MIN - 1))
     count = np.count_nonzero(together)
-    if count < max(STALL_MIN, STALL_SHARE * np.count_nonzero(values == values), STALL_ODDS * shorter):
+    if count < max(
+        STALL_MIN, STALL_SHARE * int(np.count_nonzero(values == values)), STALL_ODDS * int(shorter)
+    ):
         return np.zeros(len(values), bool)
     commonest = np.unique(values[together], return_counts=True)[1].max()
     return np.asarray(together & (repeats >= REPEATS_MIN) & (commonest <= ALIKE_SHARE * count))

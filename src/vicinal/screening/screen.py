@@ -298,7 +298,8 @@ class Screen:
 
     def _stalled(self, values: Floats) -> Ints:
         """The sensors that have stopped changing together. They neither vote nor witness."""
-        memory, found = self.memory, [np.zeros(0, np.int64)]
+        memory = self.memory
+        found: list[Ints] = [np.zeros(0, np.int64)]
         repeats = np.where(values == memory.value, memory.repeats, 0)
         if repeats.max(initial=0) >= REPEATS_MIN:
             for at in (each.sensors for each in self._checks):

@@ -13,8 +13,8 @@ from vicinal.estimator.history import History
 from vicinal.estimator.intervals import steps, strangers
 from vicinal.estimator.intervals.edges import SLACK
 from vicinal.estimator.intervals.habits import BY_KNOT, Habits
-from vicinal.estimator.intervals.quantiles import DISTRICT, SENSOR
 from vicinal.estimator.intervals.makers import Makers
+from vicinal.estimator.intervals.quantiles import DISTRICT, SENSOR
 from vicinal.estimator.intervals.stations import Stations
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.posterior import PosteriorField

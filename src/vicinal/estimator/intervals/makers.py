@@ -10,9 +10,9 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.bounds.spread import KNOT_Z
 from vicinal.estimator.columnwise import accumulate, sums_over, zeroed
 from vicinal.estimator.covariance.geometry import Geometry
-from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.covariance.transforms import KNEE, ROOT, RootScale
 from vicinal.estimator.history import History
+from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.recalibration import Conversion
