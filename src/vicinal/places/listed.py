@@ -43,7 +43,7 @@ class ListedPlaces:
     def rows(
         self, places: Places, screened: SensorRows, suspects: Suspects, watched: list[int], waiting: Bools
     ) -> PlaceRows:
-        """`watched` are the places that rules name. `waiting` marks slow sensors' rows between two readings."""
+        """Rules name the `watched` places. `waiting` marks slow sensors' rows between two readings."""
         interpolator = self._interpolator
         if (places is not self._places and places != self._places) or watched != self._watched:
             self._spots = interpolator.spots(places.xyz_m)

@@ -8,7 +8,7 @@ from vicinal.core.arrays import Floats, Ints
 
 LEAF_POINTS = 16
 NUDGE = 4e-9
-"""Points are moved by up to this, each in its own way, so that both trees put equally near ones in one order."""
+"""Each point is moved by up to this, so that both trees put equally near ones in the same order."""
 
 
 class Tree:

@@ -31,20 +31,23 @@ def with_kept_room(
         spec, rows = layout.kinds[layout.total_channel[total]], indices.total_rows[total]
         if not (peak := SLACK * strength(spec)):
             continue
-        left, mean, (down, up) = rows[silent[rows]], districts.mean[total], offsets[total]
-        reached = _reached(layout.city.xy_m[layout.row_sensor[left]], spec.source_width_m)
-        had = earlier.offsets[total, 1]
+        left, mean = rows[silent[rows]], districts.mean[total]
+        share = _reached(layout.city.xy_m[layout.row_sensor[left]], spec.source_width_m) / len(rows)
+        # What the earlier bound had beyond its likely range was its room.
+        bound = earlier.offsets[total, 1]
+        room, most = np.sqrt((bound**2 - earlier.likely().offsets[total, 1] ** 2).clip(0)), peak * share
         if indices.total_is_leq[total]:
             loudest = np.fmax.reduce(sensors.mean[left], initial=mean)
-            gain = energy(loudest - mean) * (energy(np.array(peak)) - 1) * reached / len(rows)
-            most, had = (
-                level_db(1 + gain),
-                level_db(1 + energy(earlier.mean[total] - mean) * (energy(had) - 1)),
-            )
-        else:
-            most = peak * reached / len(rows)
-        offsets[total, 1] = np.maximum(up, np.minimum(had, most + down))
+            most = float(level_db(1 + share * energy(loudest - mean) * (energy(np.array(peak)) - 1)))
+            room, bound = (_above(mean, earlier.mean[total], each) for each in (room, bound))
+        kept = np.minimum(np.minimum(room, most) + districts.likely().offsets[total, 1], bound)
+        offsets[total, 1] = np.maximum(offsets[total, 1], kept)
     return replace(districts, offsets=offsets)
+
+
+def _above(level: float, earlier: float, offsets: Floats) -> Floats:
+    """In decibels: what adds as much energy to a `level` as these offsets did to the `earlier` one."""
+    return level_db(1 + energy(np.array(earlier - level)) * (energy(offsets) - 1))
 
 
 def _reached(xy_m: Floats, width_m: float) -> float:

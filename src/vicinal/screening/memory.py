@@ -238,7 +238,7 @@ class Memory:
 
     @classmethod
     def load(cls, layout: Layout, saved: dict[str, Column]) -> "Memory":
-        """`saved` may be of another layout. A new sensor starts afresh, and a moved one keeps only `TOUCH`."""
+        """`saved` may be of another layout. A sensor that has moved keeps only `TOUCH`."""
         memory = cls.blank(layout)
         if not saved:
             return memory

@@ -197,7 +197,8 @@ class Screen:
                 district, odd = self._layout.city.district[sensors], strikes[sensors] > 0
                 lone = np.fmax(lone, doubts.last_in_district(own, suspect[sensors], odd, district))
                 # A slow sensor's last reading may differ from the others' only by its age.
-                read, still = np.where(heard[sensors], own, np.nan), memory.repeats[sensors] >= REPEATS_MIN
+                read = np.where(heard[sensors] & ~self._layout.city.is_evidence[sensors], own, np.nan)
+                still = memory.repeats[sensors] >= REPEATS_MIN
                 split = other_level(check, read, suspect[sensors], still)
                 split = np.where(~heard[sensors] & (own == own) & (was == Doubt.SPLIT), held, split)
             found = (

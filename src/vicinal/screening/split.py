@@ -17,8 +17,8 @@ GAP = 1.5
 NEAREST, MIXED = 3, 0.75
 """For each level, take the share of its sensors' nearest that are on the other. The two shares add up to
 one if the levels are interleaved, and to under a half along the edge of a patch."""
-SKIRT_SHARE = 0.25
-"""Witnesses between the levels, for each one on the other level. With more, it is rough air."""
+SKIRT_SHARE = 0.4
+"""Witnesses between the levels, for each one on either level. With more, it is rough air."""
 LEVEL_MIN, LEVEL_SHARE = 8, 0.15
 """The lesser level has so many sensors, or a quorum in a small network, and this share of the area's."""
 OUTVOTED_SHARE, SUSPECT_SHARE = 1 / 3, 0.9
@@ -43,7 +43,7 @@ def other_level(check: BuddyCheck, values: Floats, suspect: Bools, still: Bools)
         return instead
     at, near, apart = at[facing], near[facing], apart[facing]
     across, is_high = np.abs(apart) > gap, (apart < -gap).sum(axis=1) > (apart > gap).sum(axis=1)
-    between = ~across & (np.abs(apart) > ALIKE * check.margin)
+    alike = np.abs(apart) <= ALIKE * check.margin
 
     place = np.full(len(x), -1)
     place[at] = np.arange(len(at))
@@ -57,7 +57,10 @@ def other_level(check: BuddyCheck, values: Floats, suspect: Bools, still: Bools)
     size = by_level(np.ones(len(at)))
     is_split = size.min(axis=0) >= np.maximum(least, LEVEL_SHARE * size.sum(axis=0))
     is_split &= (by_level(across[:, :NEAREST].mean(axis=1)) / size.clip(1)).sum(axis=0) >= MIXED
-    is_split &= by_level(between.sum(axis=1)).sum(0) <= SKIRT_SHARE * by_level(across.sum(axis=1)).sum(0)
+    on_own, on_other, between = (
+        np.bincount(area, each.sum(axis=1)) for each in (alike, across, ~alike & ~across)
+    )
+    is_split &= between <= SKIRT_SHARE * np.minimum(on_own, on_other)
     outvoted = (size < OUTVOTED_SHARE * size.sum(axis=0)) & (by_level(suspect[at]) >= SUSPECT_SHARE * size)
     is_split &= ~(outvoted & (2 * by_level(still[at]) < size)[::-1]).any(axis=0)
     if (split := is_split[area]).any():

@@ -49,7 +49,9 @@ class Makers:
             stepped, own = own == own, zeroed(own)
             sums[:LAST] *= np.where(stepped, np.float32(1 - 1 / MEMORY), np.float32(1))
             sums[APART] += own
-            for row, term in enumerate((1, np.abs(own), np.abs(sums[APART]), readings)):
+            for row, term in enumerate(
+                (stepped.astype(np.float32), np.abs(own), np.abs(sums[APART]), readings)
+            ):
                 np.add(sums[row], term, out=sums[row], where=stepped, casting="same_kind")
         sums[LAST] = readings
 
@@ -120,6 +122,6 @@ class Makers:
         used = both & (accumulate(both.astype(np.int8)) <= GAIN_BLOCKS)
         own, theirs = (zeroed(each * used).sum(axis=0) / used.sum(axis=0).clip(1) for each in (own, theirs))
         rise = scale.backward(field.mean - own + theirs) - scale.backward(theirs)
-        own, theirs = scale.backward(own), scale.backward(theirs)
-        gain = (own.clip(NEAR_ZERO) / theirs.clip(NEAR_ZERO)).clip(1 / GAIN_MAX, GAIN_MAX)
-        return np.where(used.any(axis=0), own + gain * rise - scale.backward(field.mean), 0)
+        then = scale.backward(own)
+        gain = (then.clip(NEAR_ZERO) / scale.backward(theirs).clip(NEAR_ZERO)).clip(1 / GAIN_MAX, GAIN_MAX)
+        return np.where(used.any(axis=0), then + gain * rise - scale.backward(field.mean), 0)
