@@ -74,7 +74,9 @@ def test_a_far_sensor_that_reads_high_keeps_no_alert_open_and_only_many_sensors_
 ):
     layout = town(side, 1, kind=Kind.PM25, block_m=900 // side)
     offsets = too_high * (np.arange(layout.owned) == (layout.city.lat - layout.city.lon).argmax())
-    assert endings(replayed(layout, 500, offsets)) == ([ending], Verdict.UNDER)
+    # Where the place gets no all-clear, its own bound reaches over the threshold.
+    verdict = Verdict.UNDER if ending == Event.CLEARED else Verdict.UNDECIDED
+    assert endings(replayed(layout, 500, offsets)) == ([ending], verdict)
 
 
 @pytest.mark.parametrize(

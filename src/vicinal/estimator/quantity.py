@@ -89,9 +89,9 @@ class Quantity:
     ) -> tuple[RowEstimates, PublishedBounds]:
         quantiles = self.calibrations[method].quantiles(window)
         given = self.members, field, districts, quantiles, risk, method == PAIRS
-        found = answer(
-            self.members, field, reason, districts, half_widths(*given), half_widths(*given, LIKELY)
-        )
+        has_room = risk.room.districts[1].any(axis=0) if risk.room else np.zeros(len(districts), bool)
+        offsets = half_widths(*given), half_widths(*given, LIKELY)
+        found = answer(self.members, field, reason, districts, *offsets, has_room)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)
         of_sensors = found.mean[:, None] + found.sd[:, None] * sides[found.shape]
         of_districts = districts.value[:, None] + districts.sd[:, None] * sides[-len(districts) :]

@@ -13,11 +13,9 @@ from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations,
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices
-from vicinal.publisher.kept_room import with_kept_room
 from vicinal.publisher.observations import Received, subset_sd, sums
 from vicinal.publisher.sensors import silent_rows, with_received, without_idle_guesses, without_spare_curves
 from vicinal.results.block import (
-    FLEETS_LEVEL,
     Block,
     Cause,
     DistrictRows,
@@ -65,7 +63,7 @@ def first_block(
     return _with_screened(indices, block, districts, screened, screened_holes, standing)
 
 
-def revised_block(before: Block, received: Received, standing: Standing, fresh: Bools, level: int) -> Block:
+def revised_block(before: Block, received: Received, standing: Standing, fresh: Bools) -> Block:
     """`received` is that of `before`, with the `fresh` sensors from later reports.
 
     A row gets a new version if it is fresh, or if late witnesses have overturned its `suspect`. The district
@@ -87,8 +85,6 @@ def revised_block(before: Block, received: Received, standing: Standing, fresh: 
     holes = shrink_holes(indices, before.holes, before.sensors, read)
     totals = district_rows(indices, read, holes, received.pair_variance)
     changed = indices.layout.total_sums(renewed) > 0
-    if level >= FLEETS_LEVEL:
-        totals = with_kept_room(indices, totals, read, summary.view(View.FIRST), changed)
     revised = np.flatnonzero(read.version > 1)
     block = replace(
         block,
@@ -116,10 +112,7 @@ def revised_block(before: Block, received: Received, standing: Standing, fresh: 
     block = _with_screened(indices, block, totals, screened, screened_holes, standing)
     if block.summary.screened is None:
         return block
-    earlier_rows, districts = summary.view(View.SCREENED), block.summary.screened
-    if level >= FLEETS_LEVEL:
-        districts = with_kept_room(indices, districts, screened, earlier_rows, changed & districts.suspect)
-    districts = revised_rows(earlier_rows, districts, changed)
+    districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
     return replace(block, summary=replace(block.summary, screened=districts))
 
 

@@ -3,13 +3,19 @@
 from dataclasses import replace
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import DistrictError, Reason
+from vicinal.core.bounds.events import strength
+from vicinal.estimator.plume.room import SLACK
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import subset_sd, sums
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
+
+PLACED_MAX = 400
+"""So many silent sensors keep all of their hole's room, wherever they stand."""
 
 
 def energy(level_db: Floats) -> Floats:
@@ -49,7 +55,12 @@ def first_holes(
             and (not indices.total_is_leq[total] or np.isfinite(hole.leq))
         )
         gateways = np.asarray(hole.gateways, np.int32)
-        kept = DistrictError(total, gateways, covariance, int(hole.shape), Reason.KNOWN, float(hole.leq))
+        room = (
+            hole.room.astype(np.float32) if hole.room is not None and np.isfinite(hole.room).all() else None
+        )
+        kept = DistrictError(
+            total, gateways, covariance, int(hole.shape), Reason.KNOWN, float(hole.leq), room
+        )
         holes.append(kept if sound else unknown_hole(total, Reason.FAILED))
     return holes
 
@@ -106,4 +117,30 @@ def _marginal(
         scale /= weights[left].sum()
         leq += float(level_db(weights[left].sum() / left.mean()))
     covariance = rounded_up((hole.covariance * np.outer(scale, scale))[np.ix_(stays, stays)])
-    return replace(hole, gateways=hole.gateways[stays], covariance=covariance, leq=leq)
+    room = None if hole.room is None else _room_left(indices, hole.room, was, left, weights)
+    return replace(hole, gateways=hole.gateways[stays], covariance=covariance, leq=leq, room=room)
+
+
+def _room_left(indices: Indices, room: Floats, was: Ints, left: Bools, weights: Floats) -> Floats:
+    """All of a source may lie on the rows that are left, so the room shrinks only to what they can hold."""
+    layout, rows = indices.layout, was[left]
+    spec = layout.kinds[layout.row_channel[rows[0]]]
+    reached = _reached(layout.city.xy_m[layout.row_sensor[rows]], spec.source_width_m)
+    peak = np.array(SLACK * strength(spec))
+    if rows[0] < layout.owned:
+        return np.minimum(room, peak * reached).astype(np.float32)
+    # In decibels, the room is a share of the hole's energy.
+    share = weights[left].sum()
+    most = min(reached * weights[left].max(), share) * (energy(peak) - 1)
+    return np.asarray(level_db(1 + np.minimum(energy(room) - 1, most) / share), np.float32)
+
+
+def _reached(xy_m: Floats, width_m: float) -> float:
+    """At most how many times its peak a source adds to these sensors together.
+
+    It stands at least half as far from each as its nearest sensor does, and may have a flat top.
+    """
+    if len(xy_m) > PLACED_MAX:
+        return len(xy_m)
+    away = cdist(xy_m, xy_m) / (2 * width_m)
+    return float(np.where(away <= 1, 1, np.exp(-(away**2) / 2)).sum(axis=1).max())

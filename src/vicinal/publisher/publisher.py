@@ -270,7 +270,7 @@ class Publisher:
         if received.reclaimed:
             fresh[received.reclaimed] |= (received.figures() != figures).any(axis=0)[received.reclaimed]
         standing = self._screened(window, received, fresh, block.standing, block.steps)
-        new = revised_block(block, received, standing, fresh, self.configuration.level)
+        new = revised_block(block, received, standing, fresh)
         new = with_means(new, received.with_means, self.configuration)
         return self._completed(new, block, whole, received)
 
@@ -483,6 +483,10 @@ class Publisher:
                     return self._estimate(window, received, standing, overloaded=True)
                 if self.configuration.level < 2:
                     estimates = replace(estimates, likely_curves=None)
+                if self.configuration.level < FLEETS_LEVEL:
+                    estimates = replace(
+                        estimates, holes=[replace(hole, room=None) for hole in estimates.holes]
+                    )
                 rows, _ = with_received(
                     estimated_rows(indices, estimates, seen.calibration), trusted, version_step=0
                 )

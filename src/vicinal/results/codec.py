@@ -16,6 +16,7 @@ import zstandard
 
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.bounds.estimates import DistrictError, Evidence, Observations, Reason
+from vicinal.core.bounds.spread import KNOTS
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.results.block import (
     NO_STANDING,
@@ -37,10 +38,11 @@ from vicinal.results.block import (
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 from vicinal.results.limits import names_rows
 
-FORMAT, LEVEL_3_FORMAT, LEVEL_2_FORMAT = 7, 6, 5
-"""A part is written in the first only if it holds `first_suspects`, `first_stand_ins` or `unshown`. It is
-written in the second only if it holds something of level 3: the homes and suspects of watched places,
-`Parts`, limits that name rows, or the last column of `Heard.missing`.
+FORMAT, LEVEL_4_FORMAT, LEVEL_3_FORMAT, LEVEL_2_FORMAT = 8, 7, 6, 5
+"""A part is written in the first only if a hole has its `room`, and in the second only if it holds
+`first_suspects`, `first_stand_ins` or `unshown`. It is written in the third only if it holds something of
+level 3: the homes and suspects of watched places, `Parts`, limits that name rows, or the last column of
+`Heard.missing`.
 
 Format 4 also lacks likely ranges, places, outages and periods' means. Format 3 also lacks `extra`, and
 format 2 some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults here, and
@@ -115,12 +117,15 @@ class _Detail(msgspec.Struct, array_like=True):
     means: Columns | None = None
     parts: Columns | None = None
     first_stand_ins: tuple[_Lists, Columns] | None = None
+    rooms: Column | None = None
+    """(holes, KNOTS), in the order of `covariances`. Zeros stand for none."""
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
 """How many of a part's fields `PLAIN_FORMAT` has."""
 _LEVEL_2_FIELDS: dict[type, int] = {_Summary: 11, _Detail: 14}
 _LEVEL_3_FIELDS: dict[type, int] = {_Summary: 11, _Detail: 15}
+_LEVEL_4_FIELDS: dict[type, int] = {_Summary: 13, _Detail: 16}
 
 
 def encode_summary(head: Summary) -> bytes:
@@ -175,10 +180,16 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_fields(block.means) if block.means else None,
         _pack_fields(block.parts) if block.parts else None,
         _pack_overlay(block.first_stand_ins) if block.first_stand_ins else None,
+        _pack_rooms(holes),
     )
     return encode_summary(block.summary), _wrap(
         detail, block.sensors.likely_curves is not None, bool(block.parts) or names_rows(block.sensors.limits)
     )
+
+
+def _pack_rooms(holes: list[DistrictError]) -> Column | None:
+    rooms = np.array([np.zeros(KNOTS) if hole.room is None else hole.room for hole in holes], np.float32)
+    return pack(rooms) if rooms.any() else None
 
 
 def for_export(summary: bytes, detail: bytes) -> tuple[bytes, bytes]:
@@ -192,7 +203,7 @@ def for_export(summary: bytes, detail: bytes) -> tuple[bytes, bytes]:
         summary = _wrap(head, likely=True)
     if detail and detail[0] > LEVEL_2_FORMAT:
         rest = _unwrap(detail, _Detail)
-        rest.standing = rest.first_stand_ins = None
+        rest.standing = rest.first_stand_ins = rest.rooms = None
         detail = _wrap(rest, likely=True)
     return summary, detail
 
@@ -398,7 +409,10 @@ def _unpack_holes(stored: _Detail) -> list[DistrictError]:
         covariance[lower] = covariance.T[lower] = triangle
         gateways = np.array(hole.gateways, np.int32)
         holes.append(DistrictError(hole.total, gateways, covariance, hole.shape, hole.reason, hole.leq))
-    return holes
+    if not stored.rooms:
+        return holes
+    rooms = unpack(stored.rooms)
+    return [replace(hole, room=room) if room.any() else hole for hole, room in zip(holes, rooms, strict=True)]
 
 
 @lru_cache(maxsize=64)
@@ -408,8 +422,10 @@ def _lower(size: int) -> Bools:
 
 def _wrap(part: msgspec.Struct, likely: bool, of_level_3: bool = False) -> bytes:
     fields, shape = msgspec.structs.astuple(part), type(part)
-    if any(fields[_LEVEL_3_FIELDS[shape] :]):
+    if any(fields[_LEVEL_4_FIELDS[shape] :]):
         number = FORMAT
+    elif any(fields[_LEVEL_3_FIELDS[shape] :]):
+        number, fields = LEVEL_4_FORMAT, fields[: _LEVEL_4_FIELDS[shape]]
     elif of_level_3:
         number, fields = LEVEL_3_FORMAT, fields[: _LEVEL_3_FIELDS[shape]]
     elif likely or any(fields[_PLAIN_FIELDS[shape] :]):

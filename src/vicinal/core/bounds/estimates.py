@@ -56,6 +56,10 @@ class Observations:
     """The sensors whose mean over several windows ends with this one, those means, and their lengths."""
 
 
+ON_TOP_OF_ROOM = 0.6
+"""The share of a hole's likely range that its bound has on top of its `DistrictError.room`."""
+
+
 @dataclass(frozen=True)
 class DistrictError:
     """The silent sensors of one district row, taken together.
@@ -75,6 +79,9 @@ class DistrictError:
     reason: Reason
     """Whether the district can be published. It can be even if some of these sensors are unknown."""
     leq: float = float("nan")
+    room: Floats | None = None
+    """(KNOTS,): the part of its upper offsets that is for an unseen source, and so does not shrink with the
+    rest as sensors are heard. None if it has none, and before level 5."""
 
 
 @dataclass(frozen=True)
