@@ -89,7 +89,7 @@ class Quantity:
     ) -> tuple[RowEstimates, PublishedBounds]:
         quantiles = self.calibrations[method].quantiles(window)
         given = self.members, field, districts, quantiles, risk, method == PAIRS
-        has_room = risk.room.districts[1].any(axis=0) if risk.room else np.zeros(len(districts), bool)
+        has_room = risk.room.districts.any(axis=1) if risk.room else np.zeros((2, len(districts)), bool)
         offsets = half_widths(*given), half_widths(*given, LIKELY)
         found = answer(self.members, field, reason, districts, *offsets, has_room)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)

@@ -7,7 +7,7 @@ from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import DistrictError, Reason
-from vicinal.core.bounds.events import strength
+from vicinal.core.bounds.events import strength, whole_room
 from vicinal.estimator.plume.room import SLACK
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import subset_sd, sums
@@ -122,16 +122,18 @@ def _marginal(
 
 
 def _room_left(indices: Indices, room: Floats, was: Ints, left: Bools, weights: Floats) -> Floats:
-    """All of a source may lie on the rows that are left, so the room shrinks only to what they can hold."""
+    """All of an event may lie on the rows that are left, so the room shrinks only to what they can hold."""
     layout, rows = indices.layout, was[left]
     spec = layout.kinds[layout.row_channel[rows[0]]]
     reached = _reached(layout.city.xy_m[layout.row_sensor[rows]], spec.source_width_m)
-    peak = np.array(SLACK * strength(spec))
     if rows[0] < layout.owned:
-        return np.minimum(room, peak * reached).astype(np.float32)
+        below = whole_room(spec)[0] * len(rows)  # A front steps as far up as down, and may cross them all.
+        return np.minimum(room, SLACK * np.array([[below], [max(below, strength(spec) * reached)]])).astype(
+            np.float32
+        )
     # In decibels, the room is a share of the hole's energy.
     share = weights[left].sum()
-    most = min(reached * weights[left].max(), share) * (energy(peak) - 1)
+    most = min(reached * weights[left].max(), share) * (energy(np.array(SLACK * strength(spec))) - 1)
     return np.asarray(level_db(1 + np.minimum(energy(room) - 1, most) / share), np.float32)
 
 

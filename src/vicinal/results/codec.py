@@ -118,7 +118,7 @@ class _Detail(msgspec.Struct, array_like=True):
     parts: Columns | None = None
     first_stand_ins: tuple[_Lists, Columns] | None = None
     rooms: Column | None = None
-    """(holes, KNOTS), in the order of `covariances`. Zeros stand for none."""
+    """(holes, 2, KNOTS), in the order of `covariances`. Zeros stand for none."""
 
 
 _PLAIN_FIELDS: dict[type, int] = {_Summary: 9, _Detail: 11}
@@ -188,7 +188,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
 
 
 def _pack_rooms(holes: list[DistrictError]) -> Column | None:
-    rooms = np.array([np.zeros(KNOTS) if hole.room is None else hole.room for hole in holes], np.float32)
+    rooms = np.array([np.zeros((2, KNOTS)) if hole.room is None else hole.room for hole in holes], np.float32)
     return pack(rooms) if rooms.any() else None
 
 

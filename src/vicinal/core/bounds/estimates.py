@@ -80,7 +80,7 @@ class DistrictError:
     """Whether the district can be published. It can be even if some of these sensors are unknown."""
     leq: float = float("nan")
     room: Floats | None = None
-    """(KNOTS,): the part of its upper offsets that is for an unseen source, and so does not shrink with the
+    """(2, KNOTS): the part of its offsets that is for an unseen event, and so does not shrink with the
     rest as sensors are heard. None if it has none, and before level 5."""
 
 
