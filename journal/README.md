@@ -93,6 +93,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [How fast and how sharp the stated source is](stated-source.md)
 - [Covering all that 0.4.0.dev2 stated](released-event.md)
 - [Faint smoke, revised room and points' bounds](faint-smoke.md)
+- [Fleets whose devices are unlike each other](fleets.md)
 - [The estimator's CPU while gateways flap](estimator-flapping.md)
 - [Bounds in a national network](national-bounds.md)
 - [Learned pairs for small networks](estimator-pairs.md)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.bounds.estimates import Observations, Reason
 from vicinal.core.bounds.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.core.settings.layout import Layout
@@ -89,7 +89,9 @@ class Quantity:
     ) -> tuple[RowEstimates, PublishedBounds]:
         quantiles = self.calibrations[method].quantiles(window)
         given = self.members, field, districts, quantiles, risk, method == PAIRS
-        has_room = risk.room.districts.any(axis=1) if risk.room else np.zeros((2, len(districts)), bool)
+        has_room: Bools = np.zeros((2, len(districts)), bool)
+        if risk.room:
+            has_room |= risk.room.districts.any(axis=1)
         offsets = half_widths(*given), half_widths(*given, LIKELY)
         found = answer(self.members, field, reason, districts, *offsets, has_room)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)

@@ -128,9 +128,8 @@ def _room_left(indices: Indices, room: Floats, was: Ints, left: Bools, weights: 
     reached = _reached(layout.city.xy_m[layout.row_sensor[rows]], spec.source_width_m)
     if rows[0] < layout.owned:
         below = whole_room(spec)[0] * len(rows)  # A front steps as far up as down, and may cross them all.
-        return np.minimum(room, SLACK * np.array([[below], [max(below, strength(spec) * reached)]])).astype(
-            np.float32
-        )
+        limits = SLACK * np.array([[below], [max(below, strength(spec) * reached)]])
+        return np.asarray(np.minimum(room, limits), np.float32)
     # In decibels, the room is a share of the hole's energy.
     share = weights[left].sum()
     most = min(reached * weights[left].max(), share) * (energy(np.array(SLACK * strength(spec))) - 1)
