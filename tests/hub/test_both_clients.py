@@ -165,6 +165,23 @@ def test_a_message_that_the_broker_drops_on_a_live_connection_counts(broker, cli
 
 
 @needs_mosquitto
+def test_undated_messages_that_a_gap_has_held_back_are_not_taken_for_repeats(tmp_path, client, monkeypatch):
+    monkeypatch.setitem(globals(), "TIMING", Timing(600, 600))  # No delay here makes a date doubtful.
+    drops = once(lambda sort, body: sort == PUBLISH and b"9.15}" in body)
+
+    async def story(mosquitto):
+        async with Relay(mosquitto.port, drops) as relay, client(relay.port) as tally:
+            await subscribed(mosquitto, tally)
+            messages = [[{"n": f"s00{k % 6}", "v": round(9 + k / 1000, 3)}] for k in range(180)]
+            await asyncio.to_thread(mosquitto.publish, "city/a", *messages)
+            await until(lambda: tally.counts["readings"] + tally.counts["undated"] >= 180)
+            assert drops.dropped and not tally.counts["undated"]
+
+    with Mosquitto(tmp_path) as mosquitto:
+        uvloop.run(story(mosquitto))
+
+
+@needs_mosquitto
 def test_a_subscription_that_has_no_answer_is_asked_for_again(tmp_path, client):
     answers = []
 

@@ -62,8 +62,10 @@ class Doubts:
         end_s = (doubt.end + skew) * TICK_MS / 1000
         has_passed = all(twin.has_passed(end_s + PASSED_S, now.awake_s) for twin in twins)
         # What it cannot date may be among the older readings that this disk has yet to copy.
-        has_copies = not doubt.held or all(twin.frame.is_complete for twin in twins if twin.frame)
-        if not ((is_heard or has_passed) and has_copies) and now.awake_s <= doubt.made_s + TWIN_WAIT_S:
+        copying = [twin for twin in twins if doubt.held and twin.frame and not twin.frame.is_complete]
+        if any(twin.current(now.awake_s) for twin in copying):
+            return False
+        if (copying or not (is_heard or has_passed)) and now.awake_s <= doubt.made_s + TWIN_WAIT_S:
             return False
         for number, place in doubt.held.items():
             self.whereabouts[number] = place._replace(start=place.start - skew, end=place.end + skew)

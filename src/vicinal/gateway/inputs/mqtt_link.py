@@ -68,6 +68,8 @@ class Connection:
     """If so, what it brings at QoS 1 is left to the next connection, and its answers prove nothing."""
     has_loss: bool = False
     """Whether it has shown an overflow by its packet ids. A missing mark then says nothing new."""
+    ordered_after_s: float = -math.inf
+    """`Freshness.published_after_s` at its last QoS 1 message. That holds for those in a later gap too."""
     mends_gap: bool = False
     """Whether it has taken over from one that had a gap."""
     requests: set[int] = field(default_factory=set)
@@ -439,6 +441,7 @@ class Link:
         )
         if self._gapped and resumed:
             connection.ids, connection.mends_gap = self._gapped.ids, True
+            freshness.published_after_s = connection.ordered_after_s = self._gapped.ordered_after_s
         self._has_version_5 |= self.wide
         self._asking, self.hangups = False, self.hangups + self._asking
         connection.expect_answer(client.subscribe(self._broker.topic, qos=1))

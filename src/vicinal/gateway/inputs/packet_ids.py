@@ -18,11 +18,13 @@ ACKNOWLEDGING_S = 0.05
 """After a gap, the broker has this long to read the last acknowledgements. It sends the others again."""
 IDS = 65_535
 GAP_MAX = 61_000
-"""A longer step from one id to the next is a step back. No client here has so many messages in flight."""
+"""A longer step from one id to the next may be a step back. No client here has so many in flight."""
+LOW_ID = 64
+"""A broker that takes the lowest free id goes back to one of these whenever all are acknowledged."""
 UNSENT_MIN = 100
 """A broker drops a packet only behind at least so many that it does send. Mosquitto's limit is 1,000."""
-RUN_MIN = 2
-"""So many ids in a row show that the broker numbers in order."""
+RUN_MIN, LONG_RUN = 2, 1000
+"""So many ids in a row suggest that the broker numbers in order, and so many that a long step is a gap."""
 
 
 class Verdict(Enum):
@@ -43,8 +45,8 @@ class PacketIds:
         self._last = self._in_a_row = self._messages = 0
         self._is_ordered = True
         """False for a broker that has used an id again, or gone back to an earlier one."""
-        self._has_new = False
-        """Whether a first delivery has come. Gaps before that may be of messages acknowledged long ago."""
+        self.has_new = False
+        """Whether a first delivery has come. All that follows it is then new to this client too."""
         self._is_resuming = False
         self._hashes: dict[int, int] = {}
         """By id, that of the payload that was last taken."""
@@ -66,12 +68,13 @@ class PacketIds:
         elif self._is_resuming and is_redelivered and self._hashes.get(packet_id) == hash(payload):
             return Verdict.REPEAT
         elif self._last:
-            self._is_ordered &= 0 < step <= GAP_MAX
+            is_long = step > GAP_MAX and self._in_a_row < LONG_RUN
+            self._is_ordered &= not (is_long or step == 0 or packet_id < min(self._last, LOW_ID))
             if self._is_ordered and self._messages > UNSENT_MIN:
                 self.has_gap = True
                 return Verdict.AFTER_GAP
-            if self._is_ordered and self._has_new and self._in_a_row >= RUN_MIN:
+            if self._is_ordered and self.has_new and self._in_a_row >= RUN_MIN:
                 verdict = Verdict.AFTER_LOSS
         self._last, self._is_resuming, self._hashes[packet_id] = packet_id, False, hash(payload)
-        self._has_new |= not is_redelivered
+        self.has_new |= not is_redelivered
         return verdict

@@ -75,7 +75,7 @@ class QueueWatch:
         self._judge_queue(connection)
 
     def check_order(self, connection: Connection, message: MQTTMessage) -> Verdict:
-        """Call it for each message."""
+        """Call it for each message. One that a gap has held back is no longer marked as sent before."""
         if connection.has_gap:
             return Verdict.AFTER_GAP if message.qos else Verdict.NEXT
         packet_id = message.mid if message.qos else None
@@ -87,6 +87,9 @@ class QueueWatch:
         elif verdict is Verdict.AFTER_LOSS:
             connection.has_loss = True
             self.queue.overflowed()
+        if packet_id and verdict in (Verdict.NEXT, Verdict.AFTER_LOSS):
+            connection.ordered_after_s = connection.freshness.published_after_s
+            message.dup = message.dup and not (connection.mends_gap and connection.ids.has_new)
         return verdict
 
     def take_mark(self, connection: Connection, mark: bytes) -> None:
