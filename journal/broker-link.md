@@ -29,7 +29,7 @@ A broker that names clients by their user allows one connection. So the ticker c
 
 ## One client or two
 
-The aim was one client. They share the rules above, the topic, the password's renewal and `tests/hub/test_both_clients.py`, but there are still two.
+The aim was one client. They share the rules above, the topic, the password's renewal and `tests/gateway/test_both_clients.py`, but there are still two.
 The gateway's Paho client is tied to its probes, its former sessions and its retained copies, and about 300 tests rest on the order of those events. Replacing it beside these fixes would have hidden which change broke what.
 The steps that remain:
 

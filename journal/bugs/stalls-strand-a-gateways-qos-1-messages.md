@@ -4,6 +4,6 @@
 - **How it showed:** 16 of 220 readings came only with the next connection, and nothing said so.
 - **Cause:** Mosquitto dropped them from a full socket, and the gateway did not notice.
 - **Fix:** A gap in packet ids, or an overdue answer, makes a new connection.
-- **Cost:** Undated messages that come again in this way are withheld and named, like all that a broker sends again.
-- **Test:** `tests/hub/test_both_clients.py::test_a_message_that_the_broker_drops_on_a_live_connection_counts`.
+- **Cost:** Each gap costs a new connection.
+- **Test:** `tests/gateway/test_both_clients.py::test_a_message_that_the_broker_drops_on_a_live_connection_counts`.
 - **Script:** `stalls-strand-a-gateways-qos-1-messages.py`

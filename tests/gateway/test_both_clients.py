@@ -13,7 +13,6 @@ import uvloop
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.gateway.centre import Centre, until
-from tests.gateway.conftest import broker, rabbitmq  # noqa: F401
 from tests.gateway.listening import gateway_of
 from tests.hub.world import MQTT, lists_of, roster
 from vicinal.aio import Background
@@ -125,7 +124,7 @@ def dated(count):
     return [[{"n": f"s00{k % 6}", "t": start_s + k // 6, "v": 9 + k / 10_000}] for k in range(count)]
 
 
-async def subscribed(broker, tally):  # noqa: F811
+async def subscribed(broker, tally):
     """Publishes a bad message until one arrives."""
     before = tally.counts["bad_messages"]
     async with asyncio.timeout(40):
@@ -134,7 +133,7 @@ async def subscribed(broker, tally):  # noqa: F811
             await asyncio.sleep(0.1)
 
 
-async def counts_all(broker, tally, count):  # noqa: F811
+async def counts_all(broker, tally, count):
     await asyncio.to_thread(broker.publish, "city/a", *dated(count))
     await until(lambda: tally.counts["readings"] >= count)
     return not tally.losses.current()
@@ -152,7 +151,7 @@ def once(is_wanted):
     return drops
 
 
-def test_a_message_that_the_broker_drops_on_a_live_connection_counts(broker, client):  # noqa: F811
+def test_a_message_that_the_broker_drops_on_a_live_connection_counts(broker, client):
     lost = json.dumps(9 + 250 / 10_000).encode() + b"}"
     drops = once(lambda sort, body: sort == PUBLISH and lost in body)
 
