@@ -114,6 +114,13 @@ def test_an_address_that_the_provider_has_not_verified_is_not_the_author(office)
     assert office.ask("/v1/mutes", office.mute, token)[1]["author"] == FIELD.subject
 
 
+def test_a_member_of_many_groups_is_let_in_and_an_expired_one_is_led_to_sign_on(office):
+    groups = ["chiefs", *(f"{number:036}" for number in range(500))]
+    assert office.ask("/v1/log", token=office.provider.token(groups=groups))[0] == 200
+    status, page = office.ask("/", token=office.provider.token(exp=time.time() - 60))
+    assert status == 401 and 'href="/oauth2/start' in page
+
+
 def test_while_the_provider_is_down_nobody_is_let_in(office):
     office.provider.close()
     assert office.ask("/v1/mutes", office.mute)[0] == 503
@@ -176,6 +183,8 @@ def test_bad_input_is_refused_with_its_cause_and_stores_nothing(office):
         ("/v1/amendments", amend | HOURS | {"action": "rescale"}, "`gain` or `offset`"),
         ("/v1/amendments", amend | HOURS | {"action": "rescale", "gain": 0}, "above zero"),
         ("/v1/amendments", amend | {"action": "replace", "values": [hour, hour]}, "twice"),
+        ("/v1/amendments", amend | {"action": "replace", "values": [hour]}, "no result"),
+        ("/v1/amendments", amend | {"action": "replace", "values": [hour | {"value": -9999}]}, "goes from"),
     ]
     for path, body, cause in cases:
         status, answer = office.ask(path, body)

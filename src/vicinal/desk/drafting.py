@@ -2,9 +2,12 @@
 
 from collections.abc import Callable, Iterable
 
+import numpy as np
+
 from vicinal.admin import batches
 from vicinal.admin.batches import Answers, Batch, MuteChange, Outcome
 from vicinal.admin.row_draft import Device, retires
+from vicinal.core.sensors.city import hashes_of
 from vicinal.logbook.book import Logbook
 from vicinal.logbook.entries import Answer, Change, Entry, Muting, Offer, Rows
 from vicinal.recording.row_changes import RowChange
@@ -53,18 +56,27 @@ def _reached_by(mute: Muting, lists: list[Sensors]) -> dict[str, set[str]]:
 class Allowance:
     """The devices that the desk may retire or mute in a day. Each counts once, however often it is named."""
 
-    def __init__(self, devices: int, made: Iterable[Change | Offer]) -> None:
-        self._most, self._ids = max(1, int(REMOVED_SHARE_MAX * devices)), set[str]()
+    def __init__(self, site: Site, made: Iterable[Change | Offer]) -> None:
+        """`made` are the clerk's edits of the last day."""
+        self._ids, self._unnamed, first = set[str](), 0, site.newest.number + 1
         for each in made:
             self._ids.update(each.removed_ids)
-            self._most -= each.removed - len(each.removed_ids)
+            self._unnamed += each.removed - len(each.removed_ids)
+            first = min(first, each.number)
+        self._earlier = np.unique(site.configurations[first - 2].city.id_hashes)
+        """The devices from before those edits. They have a limit of their own, which no added one raises."""
+        self._devices = len(np.union1d(self._earlier, site.newest.city.id_hashes))
 
     def take(self, ids: set[str]) -> bool:
         """Counts them all, if they fit."""
-        fits = ids <= self._ids or len(self._ids | ids) <= self._most
-        if fits:
-            self._ids |= ids
-        return fits
+        if not ids <= self._ids:
+            union = self._ids | ids
+            earlier = np.count_nonzero(np.isin(hashes_of(list(union)), self._earlier))
+            for count, among in (len(union), self._devices), (earlier, len(self._earlier)):
+                if count + self._unnamed > max(1, int(REMOVED_SHARE_MAX * among)):
+                    return False
+            self._ids = union
+        return True
 
 
 class Draft:
@@ -115,10 +127,9 @@ class Draft:
         landed = [offer for offer in self._book.offers() if has_landed(offer, site)]
         done = {name for offer in landed for name in offer.answers}
         left = {n: e for n, e in self._entries.items() if n not in done and not self._book.decision(n)}
-        devices = len(set(site.newest.city.id_hashes.tolist()))
         made: dict[tuple[int, bytes], Change | Offer] = {(o.number, o.digest): o for o in landed}
-        made |= {(each.number, each.digest): each for each in self._changes_today() if each.removed}
-        return left, Allowance(devices, made.values())
+        made |= {(each.number, each.digest): each for each in self._changes_today() if each.author == "clerk"}
+        return left, Allowance(site, made.values())
 
     def _rows_for(self, site: Site) -> list[RowChange]:
         """An entry's retirements, and its moves to muted gateways, pass or fail the day's limit together."""

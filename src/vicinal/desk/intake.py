@@ -114,7 +114,7 @@ class Intake:
             if len(names) > 1:  # One listing costs less than a look for each, as at the start.
                 told |= self._book.names(DECISIONS)
             found = {name: entry for name in names - told if (entry := self.find(name)) and entry.needs_clerk}
-            untold = {name: entry for name, entry in found.items() if not self._book.decision(name)}
+            untold = {name: entry for name, entry in found.items() if not self._book.is_decided(name)}
             for name, entry in sorted(untold.items(), key=lambda pair: pair[1].at_s):
                 others = (each for other, each in self._entries.copy().items() if other not in untold)
                 if any(each.at_s > entry.at_s and _clash(entry, each) for each in others):
@@ -125,7 +125,7 @@ class Intake:
 
     def _bears_on_no_amendment(self, name: str, entries: list[Entry]) -> bool:
         """Whether it was for the clerk, or the validated files that counted it are the same without it."""
-        if name in self._book.names(WAITING) or self._book.decision(name):
+        if name in self._book.names(WAITING) or self._book.is_decided(name):
             return True
         if not ((made := manifest.read(self._book.store)) and name in (counted := set(made.entries))):
             return False

@@ -84,9 +84,6 @@ class Objects:
             raise Unavailable(f"{self.store.url} did not keep {path} as it was written")
         self.check()
 
-    def offers(self) -> list[Offer]:
-        return list(filter(None, (self.get(OFFERS, name, Offer) for name in sorted(self.names(OFFERS)))))
-
     def add_offer(self, offer: Offer) -> None:
         self.put(OFFERS, change_name(offer.number, offer.digest), offer)
 
@@ -195,6 +192,12 @@ class Logbook(Objects):
     def decision(self, name: str) -> Decision | None:
         return self.get(DECISIONS, name, Decision)
 
+    def is_decided(self, name: str) -> bool:
+        try:
+            return self.decision(name) is not None
+        except Damaged:
+            return True
+
     def decide(self, name: str, decision: Decision) -> None:
         """A decision that is there already stands."""
         if self.decision(name) is None:
@@ -203,6 +206,9 @@ class Logbook(Objects):
 
     def unmark(self, name: str) -> None:
         self.store.delete(f"{WAITING}/{name}.json")
+
+    def offers(self) -> list[Offer]:
+        return list(filter(None, (self.get(OFFERS, name, Offer) for name in sorted(self.names(OFFERS)))))
 
     def is_revoked(self, signer: str) -> bool:
         return self.get(REVOKED, name_of(signer), dict) is not None

@@ -12,7 +12,7 @@ import msgspec
 
 from vicinal.archive.store import Folder
 from vicinal.core.errors import Damaged, TooNew
-from vicinal.logbook.book import CHANGES, DECISIONS, Logbook, Objects, change_name
+from vicinal.logbook.book import CHANGES, DECISIONS, OFFERS, Logbook, Objects, change_name
 from vicinal.logbook.entries import Change, Decision, Offer
 from vicinal.site import paths
 
@@ -47,8 +47,9 @@ class Ledger(Logbook):
         super().decide(name, decision)
 
     def offers(self) -> list[Offer]:
-        both = {(each.number, each.digest): each for each in (*self._own.offers(), *super().offers())}
-        return [both[name] for name in sorted(both)]
+        own = self._own.names(OFFERS)
+        names = sorted(own | self.names(OFFERS))
+        return list(filter(None, ((self._own if n in own else self).get(OFFERS, n, Offer) for n in names)))
 
     def add_offer(self, offer: Offer) -> None:
         self._own.add_offer(offer)
