@@ -146,6 +146,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Making it fast, and taking it to a million sensors](scale.md)
 - [A national network on fifteen machines](national.md)
 - [The desk and the clerk](desk.md)
+- [Trusting the desk's store](desk-store.md)
 - [Drift, and correction by stations](drift-and-air.md)
 - [Spots, open data, and devices on the map](spots-and-open-data.md)
 - [Validated hours](validated-hours.md)

@@ -20,3 +20,5 @@
 | A block's holes have their `room`, which revisions keep | Block format 8 | None is stored, and revisions shrink it as before. Exports never have it |
 | [The rules for unlike devices](fleets.md#levels): stalls, `Doubt.SPLIT`, hubs' errors, overdue sensors and places' verdicts | `FLEETS_LEVEL` | Blocks are built by the earlier rules |
 | Snapshots have each sensor's scatter and times of arrival | New named fields, which 0.4.0.dev3 skips | They are written at once |
+| The desk's store has [its site's mark](desk-store.md), `log/site.json`, and `log/set-aside`. The site's folder and a desk's bundle have `desks/store`, and the clerk keeps copies in `desks/log` | New files, which 0.4.0.dev3 ignores | Written at any level |
+| The log's offers and changes have `removed_ids` | A new field beside the count, which 0.4.0.dev3 skips | Written at any level. An older one counts by its number |

@@ -76,6 +76,7 @@ def test_a_request_takes_effect_once_whenever_the_clerk_is_killed(office, is_mut
         assert not office.desk.book.names(WAITING) | office.desk.book.names(OFFERS)
         for name in office.desk.book.names("log/changes"):  # Or the day's limit would be reached.
             office.desk.book.store.delete(f"log/changes/{name}.json")
+        shutil.rmtree(office.path / "desks/log/changes")
     assert step >= 10
 
 

@@ -141,3 +141,16 @@ def test_the_clerk_waits_for_silent_nodes_unlocked_and_the_operator_waits_for_th
     threading.Timer(locks.PATIENCE_S + 1, locks.lock_folder(office.path / paths.GATEWAYS).close).start()
     office.by_hand(mutes=[MuteChange("sensor", office.own[1], "r", time.time() + HOUR_S)])
     assert [each.id for each in office.site.shared.mutes] == [office.own[1]]
+
+
+def test_a_retired_kinds_hours_can_be_amended_and_restored(office):
+    sensor, start_s = office.own[0], (int(time.time()) // HOUR_S - 2) * HOUR_S
+    [kind] = office.desk.client.sensors([sensor])["kind"].to_pylist()
+    void = Amend("void", sensor, kind, start_s, start_s + HOUR_S, reason="r")
+    office.desk.submit(FIELD, "before", void)
+    other = {"sensor_id": sensor, "kind": "humidity" if kind != "humidity" else "pm25"}
+    [line] = office.finish(office.edit(other, {"sensor_id": sensor, "kind": kind, "action": "retire"}))
+    assert line.state == "applied"
+    until(lambda: kind not in office.desk.client.sensor(sensor)["kind"].to_pylist())
+    later = {"after": void, "undo": Amend("undo", key="before", reason="r")}
+    assert [office.desk.submit(FIELD, *each).state for each in later.items()] == ["applied"] * 2
