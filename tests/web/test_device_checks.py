@@ -47,6 +47,20 @@ def test_a_node_checks_only_when_asked_and_the_map_shows_what_the_command_does(p
     expect(page.locator("#health")).to_contain_text("Week's capture67%")
 
 
+def test_a_new_site_has_no_weak_devices_and_none_that_are_silent_for_hours(page, tmp_path, clock):
+    with Rig(tmp_path / "site", timing=Timing(600, 60)) as rig:
+        rig.publish(range(FIRST, FIRST + 3), silent=range(6))
+        with dead(rig, "s13"):
+            rig.publish(range(FIRST + 3, FIRST + 6), seed=1)
+        clock.set(FIRST + 5, 600)
+        visit(page, rig, "#sensor=s10&kind=pm25")
+        page.locator("#health button").click()
+        for text in "0 silent for 3 hours", "1 never heard", "0 more sent under 75%":
+            expect(page.locator("#devices")).to_contain_text(text)
+        expect(page.locator("#health")).to_contain_text("Week's capture100%")
+        expect(page.locator("#health")).not_to_contain_text("Last heard")
+
+
 def test_drift_is_listed_by_its_size():
     town = Town.make(0)
     town.readings[50 * 24 :, [5, 6]] *= 1.3, 0.5

@@ -1,9 +1,12 @@
 """Devices on hubs, in a real browser."""
 
+import re
+
 from playwright.sync_api import expect
 
 from tests.outages.hubbed import groups_in, hubbed_town  # noqa: F401
 from tests.web.town import visit
+from vicinal.web import data
 
 
 def test_an_outage_of_devices_and_a_device_are_shown_with_no_gateway(page, hubbed_town):  # noqa: F811
@@ -19,3 +22,32 @@ def test_an_outage_of_devices_and_a_device_are_shown_with_no_gateway(page, hubbe
     expect(page.locator("#reading")).to_contain_text("west · all kinds here")
     expect(page.locator("#evidence")).to_contain_text("Estimated from")
     assert "group-" not in page.content()
+
+
+def test_a_silent_device_is_reached_from_its_district_and_says_how_long_it_has_been_silent(page, hubbed_town):  # noqa: F811
+    town = hubbed_town
+    town.publish(2)
+    town.publish(5, deaf=groups_in(town.rig, "isle"))
+    visit(page, town.rig, "#district=isle&kind=pm25")
+    expect(page.locator("#evidence")).to_contain_text("20 devices with readings missing")
+    page.locator("#evidence").get_by_role("link", name="dev166").press("Enter")
+    expect(page.locator("#reading")).to_contain_text(
+        re.compile(r"This area is dark.*No reading since .*, for 50 s")
+    )
+
+
+def test_devices_that_are_not_yet_due_do_not_count_as_heard(page, hubbed_town, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(data, "due_shares", lambda *_: {("isle", "pm25"): 0.25})
+    hubbed_town.publish(2)
+    hubbed_town.publish(2, deaf=groups_in(hubbed_town.rig, "isle"))
+    visit(page, hubbed_town.rig, "#district=isle&kind=pm25")
+    for panel in "#reading", "#estimated":
+        expect(page.locator(panel)).to_contain_text("0% heard, 75% overdue")
+
+
+def test_an_outage_that_is_back_does_not_give_its_start_as_the_time_of_return(page, hubbed_town):  # noqa: F811
+    hubbed_town.publish(2)
+    hubbed_town.publish(5, deaf=groups_in(hubbed_town.rig, "isle"))
+    hubbed_town.publish(1)
+    visit(page, hubbed_town.rig)
+    expect(page.locator("#outages")).to_contain_text("devices back after falling silent at")

@@ -1,5 +1,6 @@
 """The open data's page, in a real browser: its words, another origin's frame, and a phone."""
 
+import re
 import threading
 import time
 from contextlib import contextmanager
@@ -97,6 +98,24 @@ def test_an_edited_table_gives_the_words_and_an_old_hour_says_so(page, folder, t
     (folder / "bands.csv").write_text(table.replace("10,5", "0").replace("#50f0e6", "red"), encoding="utf-8")
     with pytest.raises(InputError, match="colour must be like"):
         publish(folder, hour(), tmp_path / "open")
+
+
+def test_what_was_measured_is_shown_and_an_estimate_is_called_one(page, folder, tmp_path):
+    start_s = time.time() // 3600 * 3600 - 3600
+    rows = [*hour(), row(start_s, "smoky", None, scope="district", measured=152.89)]
+    publish(folder, rows, tmp_path / "open", names={"smoky": "Old Town"})
+    page.set_viewport_size({"width": 360, "height": 400})
+    with served(tmp_path / "open") as url:
+        page.goto(f"{url}?district=old town&kind=pm25")
+        expect(page.locator("#answer")).to_contain_text("Old Town: Very unhealthy (where measured)152.9")
+        expect(page.locator("#hour")).to_be_in_viewport(ratio=1)
+        expect(page.locator("#district [value=wide]")).to_contain_text("(estimated)")
+        page.get_by_label("District").select_option("wide")
+        page.get_by_label("Sensor", exact=True).select_option("wide")
+        expect(page.locator("#answer strong")).to_have_text(re.compile(r"Sensor wide: .*\(estimated\)"))
+        expect(page.locator("#answer .dot.estimated")).to_be_visible()
+        page.goto(f"{url}?district=nowhere")
+        expect(page.locator("#answer")).to_contain_text('There is no district "nowhere"')
 
 
 def test_the_usual_bands_are_those_of_the_operators_map(tmp_path):

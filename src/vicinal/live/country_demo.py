@@ -130,10 +130,11 @@ class _Narrator:
             self._show_news()
 
     def _show_news(self) -> None:
-        """Prints each step of an outage or a smoke alert, once."""
+        """Prints each step of an outage or a smoke alert, and each correction, once."""
         outages, alerts = self._client.outages(), self._client.alerts(rule="smoke")
         for what, answer in ("outage", outages), ("alert", alerts):
             for each in answer["open"] + answer["past"]:
-                if (key := (each["id"], each["state"])) not in self._told:
+                if (key := (each["id"], each.get("state", ""))) not in self._told:
                     self._told.add(key)
-                    self._say(f"\n>>> {what.upper()}: {each['summary']}\n")
+                    label = "correction" if each.get("type") == "correction" else what
+                    self._say(f"\n>>> {label.upper()}: {each['summary']}\n")

@@ -71,18 +71,24 @@ class Page:
 
 
 def _shown(rows: pa.Table, unit: str) -> dict[str, object]:
-    """The corrected value where there is one, or else that as read. Rounding never narrows a bound."""
+    """The corrected value where there is one, or else that as read. Rounding never narrows a bound.
+
+    An hour is unknown if any part of it cannot be estimated. What was measured of it is still shown.
+    """
     read, air = (
         np.array([rows[prefix + name].to_numpy() for name in ("mean", "lo", "hi")], float)
         for prefix in ("", "air_")
     )
+    measured = rows["measured"].to_numpy()
+    lacking = np.isnan(read[0]) & ~np.isnan(measured)
+    read[:, lacking] = measured[lacking]
     failing = pc.equal(rows["air_reason"], "failing").fill_null(False).to_numpy()
     is_sensor = pc.equal(rows["scope"], "sensor").to_numpy()
     cases = {
         CORRECTED: ~np.isnan(air[0]),
         UNKNOWN: np.isnan(read[0]),
         DOUBTED: failing | (rows["suspect"].to_numpy() & is_sensor),
-        MEASURED: ~np.isnan(rows["measured"].to_numpy()),
+        MEASURED: ~np.isnan(measured),
     }
     basis = np.select(list(cases.values()), list(cases), ESTIMATED)
     mean, lo, hi = 10 * np.clip(np.where(basis == CORRECTED, air, read), floor_of(unit), np.inf)
@@ -93,5 +99,6 @@ def _shown(rows: pa.Table, unit: str) -> dict[str, object]:
         "id": rows["id"].to_pylist(),
         "basis": basis.tolist(),
         "suspect": suspect.astype(int).tolist(),
+        "lacking": (lacking & (basis == MEASURED)).astype(int).tolist(),
         **figures,
     }

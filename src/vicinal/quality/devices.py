@@ -50,9 +50,10 @@ class Devices:
     def _add(self, day: Day) -> None:
         read = day.as_read()
         heard = (day.heard > 0) | ~np.isnan(read)
+        due = _since_first_reading(day) if np.isnan(self.last_heard_s).all() else day.due
         last_s = day.start_s + HOUR_S * (HOURS - 1 - heard[::-1].argmax(axis=0))
         self.last_heard_s = np.where(heard.any(axis=0), last_s, self.last_heard_s)
-        self._week.append(np.array([day.heard.sum(axis=0), day.due.sum(axis=0)]))
+        self._week.append(np.array([day.heard.sum(axis=0), due.sum(axis=0)]))
         for rows, check in self._checks:
             check.add(day.mean[:, rows], read[:, rows])
 
@@ -121,6 +122,18 @@ class Devices:
         latest_s = np.full(gateway.max() + 2, np.nan)
         np.fmax.at(latest_s, gateway[gateway >= 0], self.last_heard_s[gateway >= 0])
         return np.asarray(latest_s[gateway])
+
+
+def _since_first_reading(day: Day) -> Floats:
+    """The readings that were due, less those from before the first that any sensor sent.
+
+    In that hour, the sensor with the best capture shows for how much of it readings could come.
+    """
+    best = np.divide(day.heard, day.due, out=np.zeros(day.due.shape), where=day.due > 0).max(
+        axis=1, initial=0
+    )
+    has_begun = np.append(False, np.cumsum(best)[:-1] > 0)
+    return np.asarray(day.due * np.where(has_begun, 1, np.minimum(best, 1))[:, None])
 
 
 def summary(table: pa.Table) -> Iterator[str]:

@@ -177,13 +177,13 @@ async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 def _districts(entry: Entry, summary: Summary) -> list[dict[str, Any]]:
-    """On the map, the share that was heard is of the readings that were due."""
+    """Where some sensors are slower than the period, `on_time` is the share that is not overdue."""
     columns = ["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"]
     rows: list[dict[str, Any]] = (
         entry.index.table.districts(summary, CONFIDENCE, ("avg",)).select(columns).to_pylist()
     )
     due = due_shares(entry.index.layout, summary)
-    return [row | {"observed": due.get((row["id"], row["kind"]), row["observed"])} for row in rows]
+    return [row | {"on_time": due.get((row["id"], row["kind"]))} for row in rows]
 
 
 def _frame(site: Site, entry: Entry, detail: bool, view: View) -> dict[str, Any]:

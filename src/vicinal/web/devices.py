@@ -103,9 +103,11 @@ def _lists(table: pa.Table, made_s: float, kind: str, chosen: str | None) -> dic
     for name in "last_heard", "gateway_last_heard":
         table = table.set_column(table.schema.get_field_index(name), name, table[name].cast(pa.int64()))
     silent, cut_off = is_silent(made_s - SILENT_S), has_silent_gateway(made_s - SILENT_S)
+    unheard = pc.field("last_heard").is_null()
     size = pc.coalesce(pc.abs(pc.ln(table["ratio"])), pc.abs(table["difference"]))
     lists = {
-        "silent": table.filter(silent & ~cut_off).sort_by([("last_heard", "descending")]),
+        "silent": table.filter(silent & ~unheard & ~cut_off).sort_by([("last_heard", "descending")]),
+        "unheard": table.filter(unheard & ~cut_off),
         "cut_off": table.filter(cut_off).sort_by("gateway_id"),
         "weak": table.filter(~silent & (pc.field("capture") < CAPTURE_MIN)).sort_by("capture"),
         "drifting": table.take(pc.array_sort_indices(size, "descending")).filter(pc.field("drifting")),

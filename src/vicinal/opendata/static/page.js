@@ -3,7 +3,7 @@
 
 const BASES = ["As the sensor read it", "Estimated, as readings are missing", "Corrected by reference stations"];
 const [MEASURED, ESTIMATED, CORRECTED, DOUBTED, UNKNOWN] = [0, 1, 2, 3, 4];
-const OLD_S = 3 * 3600, REFRESH_MS = 300_000, REACH_PX = 24;
+const OLD_S = 2 * 3600, REFRESH_MS = 300_000, REACH_PX = 24;
 const NO_VALUE = "#ffffff", NO_BANDS = "#7f9bb8";
 
 const byId = (id) => document.getElementById(id);
@@ -23,9 +23,9 @@ function element(name, ...children) {
   return made;
 }
 
-function dot([low, high]) {
+function dot([low, high], estimated = false) {
   const made = element("span");
-  made.className = "dot";
+  made.className = estimated ? "dot estimated" : "dot";
   made.style.background = `linear-gradient(90deg, ${low} 50%, ${high} 50%)`;
   return made;
 }
@@ -49,23 +49,28 @@ function words(rows, at) {
   if (rows.basis[at] === UNKNOWN) return "No value";
   if (rows.basis[at] === DOUBTED) return "In doubt";
   const [low, high] = reach(rows, at) ?? [];
-  if (!low) return `${rows.mean[at]} ${data.unit}`;
-  return low === high ? low[1] : `${low[1]} to ${high[1]}`;
+  const text = !low ? `${rows.mean[at]} ${data.unit}` : low === high ? low[1] : `${low[1]} to ${high[1]}`;
+  return rows.basis[at] === ESTIMATED ? `${text} (estimated)` : rows.lacking?.[at] ? `${text} (where measured)` : text;
 }
 
 function describe(name, rows, at) {
   const [mean, lo, hi, basis] = [rows.mean[at], rows.lo[at], rows.hi[at], rows.basis[at]];
   let note = `${mean} ${data.unit}${lo < hi ? `, and 95% sure to be from ${lo} to ${hi}` : ""}. `;
-  if (basis === UNKNOWN) note = "Too few readings came in this hour.";
+  if (basis === UNKNOWN) note = "This hour has too few valid readings.";
   else if (basis === DOUBTED) note = `It read ${mean} ${data.unit}. That may be a fault, or a source close by.`;
+  else if (rows.lacking?.[at]) note += "The mean of the readings that came. The missing ones cannot be estimated.";
   else if (basis === MEASURED && rows === data.districts) note += "As its sensors read it.";
   else note += `${BASES[basis]}.`;
   if (rows.suspect[at] && basis < DOUBTED) note += " Some readings are in doubt.";
-  return [element("strong", dot(colours(rows, at)), `${name}: ${words(rows, at)}`), element("small", note)];
+  return [element("strong", dot(colours(rows, at), basis === ESTIMATED), `${name}: ${words(rows, at)}`), element("small", note)];
 }
 
 function drawAnswer() {
   const { sensors, districts } = data, sensor = sensors.id.indexOf(choice.sensor), district = districts.id.indexOf(choice.district);
+  const own = sensors.id.filter((_, at) => district >= 0 && sensors.district[at] === district);
+  byId("sensor").replaceChildren(new Option("All its sensors", ""), ...own.map((id) => new Option(`Sensor ${id}`, id)));
+  byId("sensor").value = own.includes(choice.sensor) ? choice.sensor : "";
+  byId("sensor").hidden = !own.length;
   ring.remove();
   if (sensor >= 0) {
     ring.setLatLng([sensors.lat[sensor], sensors.lon[sensor]]).addTo(map);
@@ -76,7 +81,7 @@ function drawAnswer() {
     const count = (...bases) => sensors.basis.filter((basis) => bases.includes(basis)).length.toLocaleString("en");
     byId("answer").replaceChildren(
       element("strong", `${count(MEASURED, CORRECTED)} of ${sensors.id.length.toLocaleString("en")} sensors measured this hour`),
-      element("small", `Estimated: ${count(ESTIMATED)}. Choose a district, or a dot on the map.`),
+      element("small", `${choice.district && `There is no district "${choice.district}" with such sensors. `}Estimated: ${count(ESTIMATED)}. Choose a district, or a dot on the map.`),
     );
   }
 }
@@ -84,8 +89,8 @@ function drawAnswer() {
 function drawLegend() {
   const all = bands(), entries = all.map(([start, text, colour], at) => [[colour, colour], at ? `${text}, from ${start}` : text]);
   if (all.length > 1) entries.push([[all[0][2], all[1][2]], "Anywhere between"]);
-  entries.push([[NO_VALUE, NO_VALUE], "No value, or in doubt"]);
-  byId("legend").replaceChildren(...entries.map(([pair, text]) => element("li", dot(pair), text)));
+  entries.push([[NO_BANDS, NO_BANDS], "Estimated", true], [[NO_VALUE, NO_VALUE], "No value, or in doubt"]);
+  byId("legend").replaceChildren(...entries.map(([pair, text, estimated]) => element("li", dot(pair, estimated), text)));
 }
 
 function drawTile({ x, y, z }) {
@@ -105,6 +110,11 @@ function drawTile({ x, y, z }) {
       pen.fill();
       pen.stroke();
     });
+    if (!point.estimated) continue;
+    pen.beginPath();
+    pen.arc(left, top, radius / 2, 0, 2 * Math.PI);
+    pen.fillStyle = NO_VALUE;
+    pen.fill();
   }
   return canvas;
 }
@@ -112,10 +122,12 @@ function drawTile({ x, y, z }) {
 /** Higher values are drawn last, so that no crowd of dots hides one. */
 function draw() {
   const { sensors } = data, all = bands(), height = (at) => (sensors.basis[at] < DOUBTED ? sensors.lo[at] : -Number.MAX_VALUE);
-  points = sensors.id.map((_, at) => ({ at, ...map.project([sensors.lat[at], sensors.lon[at]], 0), colours: colours(sensors, at, all) }));
+  points = sensors.id.map((_, at) => ({ at, ...map.project([sensors.lat[at], sensors.lon[at]], 0), colours: colours(sensors, at, all), estimated: sensors.basis[at] === ESTIMATED }));
   points.sort((a, b) => height(a.at) - height(b.at));
   dots.redraw();
   const { districts } = data, order = [...districts.id.keys()].sort((a, b) => districts.name[a].localeCompare(districts.name[b], "en", { numeric: true }));
+  const named = districts.name.findIndex((name) => name.toLowerCase() === choice.district.toLowerCase());
+  if (!districts.id.includes(choice.district) && named >= 0) choice.district = districts.id[named];
   byId("district").replaceChildren(new Option("All districts", ""), ...order.map((at) => new Option(`${districts.name[at]}: ${words(districts, at)}`, districts.id[at])));
   byId("district").value = districts.id.includes(choice.district) ? choice.district : "";
   byId("district").hidden = false;
@@ -176,10 +188,14 @@ byId("district").onchange = () => {
   drawAnswer();
   frame();
 };
+byId("sensor").onchange = () => {
+  choice.sensor = byId("sensor").value;
+  drawAnswer();
+};
 byId("kind").onchange = () => {
   [data, points] = [null, []];
   for (const id of ["answer", "legend"]) byId(id).replaceChildren();
-  byId("index").hidden = byId("district").hidden = true;
+  byId("index").hidden = byId("district").hidden = byId("sensor").hidden = true;
   dots.redraw();
   load();
 };

@@ -4,7 +4,7 @@ export const SCOPES = ["district", "sensor", "gateway", "outage", "place", "poin
 const OPTIONS = { mode: ["value", "status", "truth"], span: ["short", "long", "day"], known: ["then", "now"] };
 
 // `at` is where the map looks. `time` is the Unix time whose last window is on show, or null for the newest.
-export const state = { choice: null, kind: null, mode: "value", span: "short", known: "then", at: null, time: null, evidence: null, repairs: null };
+export const state = { choice: null, kind: null, mode: "value", span: "short", known: "then", at: null, time: null, evidence: null, repairs: null, heardLately: false };
 
 /** Whether the page may show only what had been published at the time on show. */
 export const isThen = () => state.time !== null && state.known === "then";

@@ -9,7 +9,7 @@ import { Nodes, paced } from "./nodes.js";
 import { showOutages } from "./outages.js";
 import { showDistricts, showEstimated, showFreshness, showGateways, showSuspects } from "./panels.js";
 import { showAnswer, showRecent, showRisk } from "./risk.js";
-import { KINDS, byId, element, fill, kindName, seconds, unfolded } from "./text.js";
+import { KINDS, byId, element, fill, kindName, liveShare, seconds, unfolded } from "./text.js";
 import { TimeControl } from "./time.js";
 import { isHazard } from "./verdicts.js";
 import { View } from "./view.js";
@@ -71,10 +71,10 @@ function showControls() {
 function suggest() {
   const rows = city.rows(state.kind), shown = rows.get(state.choice?.id);
   const hazards = city.risk?.lines.filter((line) => isHazard(line) && !line.place && line.terms.kind === state.kind) ?? [];
-  const [least] = [...rows.values()].sort((a, b) => a.observed - b.observed);
+  const [least] = [...rows.values()].sort((a, b) => liveShare(a) - liveShare(b));
   const [worst] = hazards.sort((a, b) => a.known.observed - b.known.observed);
   const candidate = worst ? rows.get(worst.district) : least, eligible = !worst || hazards.some(({ district }) => district === shown?.id);
-  if (!candidate || (eligible && candidate.observed > shown?.observed - 0.2)) return;
+  if (!candidate || (eligible && shown && liveShare(candidate) > liveShare(shown) - 0.2)) return;
   state.choice = { scope: "district", id: candidate.id, suggested: true };
   detail.open();
 }

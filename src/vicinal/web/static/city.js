@@ -3,7 +3,7 @@
 import { isThen, state } from "./address.js";
 import { isUnanswered, paced } from "./nodes.js";
 import { Scale } from "./scale.js";
-import { KINDS, seconds } from "./text.js";
+import { KINDS, liveShare, seconds } from "./text.js";
 import { assess, assessPast } from "./verdicts.js";
 
 // A sensor's flags. The low two bits are its status.
@@ -300,9 +300,9 @@ export class City {
 
   /** For each district that is not exact, its row of that kind or else its least heard. The least heard come first. */
   estimated(kind) {
-    const rows = this.#frames.flatMap((frame) => frame.districts).filter((row) => row.status !== "exact").sort((a, b) => a.observed - b.observed);
+    const rows = this.#frames.flatMap((frame) => frame.districts).filter((row) => row.status !== "exact").sort((a, b) => liveShare(a) - liveShare(b));
     const chosen = [...Map.groupBy(rows, (row) => row.id).values()].map((own) => own.find((row) => row.kind === kind) ?? own[0]);
-    return chosen.sort((a, b) => a.observed - b.observed);
+    return chosen.sort((a, b) => liveShare(a) - liveShare(b));
   }
 
   places(kind) {

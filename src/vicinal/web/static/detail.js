@@ -2,9 +2,10 @@
 
 import { addressOf, isThen, spotId, spotOf, state } from "./address.js";
 import { Chart } from "./chart.js";
+import { EXACT, STATUS } from "./city.js";
 import { deskLinks } from "./desk.js";
 import { showGateway } from "./gateway.js";
-import { History, spanS } from "./history.js";
+import { HOUR_S, History, spanS } from "./history.js";
 import { isUnanswered, paced } from "./nodes.js";
 import { peakS, showOutage } from "./outages.js";
 import { judgements, surroundings } from "./risk.js";
@@ -12,11 +13,18 @@ import { SPOT_REASONS, showSpot } from "./spot.js";
 import { givesLongMeans, lastHour, traits } from "./traits.js";
 import { nearest } from "./verdicts.js";
 import { CAUSES, REASONS, amount, bound, byId, category, chips, clock, duration, element, facts, figure, fill, kindName } from "./text.js";
-import { likelyRange, link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
+import { distance, heardText, likelyRange, link, moment, plural, seconds, statusOf, tag } from "./text.js";
 
 const NEIGHBOURS_SHOWN = 8, GATEWAYS_SHOWN = 12;
 const HISTORIES_KEPT = 20;
 const UNANSWERED = { problem: "Not known just now: too few nodes answer for it. Trying again." };
+
+/** For how long a sensor has had no reading, as far as its chart's history reaches. */
+function silence({ lastHeardS, rows, hourly }, endS) {
+  if (!rows.size) return null;
+  if (lastHeardS === null) return element("p", `No reading in the ${hourly ? "hours" : "windows"} since ${moment(Math.min(...rows.keys()))}.`);
+  return element("p", hourly ? `Last heard in the hour from ${moment(lastHeardS - HOUR_S)}.` : `No reading since ${moment(lastHeardS)}, for ${duration(endS - lastHeardS)}.`);
+}
 
 export class Detail {
   #chart = new Chart();
@@ -152,22 +160,25 @@ export class Detail {
   draw() {
     const city = this.#city, { choice } = state, [spot] = this.#found?.spot ?? [];
     const found = spot && state.time === null && city.overdue(seconds(spot.window_end)) ? UNANSWERED : this.#found;
+    state.heardLately = Boolean(found?.row && (found.row.observed || found.history.lastHeardS));
     if (!choice) return;
     if (found?.statuses) return showGateway(city, choice.id, found);
     if (found?.outage) return showOutage(city, found.outage);
     if (found?.spot) return showSpot(city, choice.id, found.spot);
     const district = choice.scope === "district", judged = district && judgements(city, choice.id);
     const around = choice.scope === "place" && found?.row && surroundings(city, city.placeAt(choice.id), choice.id);
+    const home = choice.scope === "sensor" && found?.row && !found.retired && city.sensor(choice.id, found.row.kind);
+    const caution = around ? around.caution : home && found.row.status !== "exact" && surroundings(city, home.at).caution;
     if (found?.row) this.#chart.mark(this.#thresholds(choice, found.row));
     fill(
       "reading",
       element("h2", district ? city.nameOf(choice.id) : ({ outage: "Outage", point: "This spot" }[choice.scope] ?? choice.id)),
       judged.before,
-      around?.caution,
+      caution,
       found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
       around?.verdicts,
     );
-    const more = found?.row && (district ? this.#gateways(choice.id) : choice.scope === "sensor" && this.#evidence(found));
+    const more = found?.row && (district ? [...this.#gateways(choice.id), ...this.#unheardDevices(choice.id, found.row.kind)] : choice.scope === "sensor" && this.#evidence(found));
     fill("evidence", judged.after, traits(found, city.site?.window_s), facts(found?.listed?.labels ?? {}), more);
   }
 
@@ -184,7 +195,7 @@ export class Detail {
     const notes = [
       row.status === "partial" && `95% bound ${bound(row, row.kind)}`,
       truth !== undefined && `truth ${figure(truth, row.kind)}`,
-      row.scope !== "place" && `${percent((row.scope === "district" && row.status !== "exact" && this.#city.rows(row.kind).get(row.id) || row).observed)} heard`,
+      row.scope !== "place" && heardText({ ...row, on_time: row.scope === "district" && row.status !== "exact" ? this.#city.rows(row.kind).get(row.id)?.on_time : null }),
     ];
     return [
       element(
@@ -195,6 +206,7 @@ export class Detail {
       element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status), " ", category(row)),
       likelyRange(row),
       element("p", notes.filter(Boolean).join(" · ")),
+      row.scope === "sensor" && !row.observed && silence(history, seconds(row.window_end)),
       row.scope === "place" && state.time !== null && !isThen() && element("p.quiet", "This is the estimate of the time. Late data does not revise a place's."),
       row.reason && element("p", (row.scope === "place" ? SPOT_REASONS : REASONS)[row.reason] ?? row.reason),
       suspect && element("p.problem", `Suspect since ${moment(seconds(suspect.since))}. ${CAUSES[suspect.cause] ?? ""}`),
@@ -211,6 +223,12 @@ export class Detail {
       element("h3", plural(groups.get(name).length, `${name} gateway`)),
       chips(`${name} here`, groups.get(name), GATEWAYS_SHOWN, (id) => link("gateway", id)),
     ]);
+  }
+
+  #unheardDevices(district, kind) {
+    const own = this.#city.sensorsWith("district", district).filter((each) => !each.gateway && each.kind === kind && (each.flags & STATUS) !== EXACT);
+    if (!own.length) return [];
+    return [element("h3", `${plural(own.length, "device")} with readings missing`), chips("devices here", own, GATEWAYS_SHOWN, ({ id }) => link("sensor", id, kind))];
   }
 
   /** Also notes the neighbours' places, for the map to ring. */
@@ -233,7 +251,7 @@ export class Detail {
       evidence.device_means && `${plural(evidence.device_means, "mean")} of nearby devices`,
     ];
     const chip = ({ scope, id, metres }) =>
-      element("span", link(scope, id), metres < Number.MAX_VALUE && element("span.quiet", ` ${Math.round(metres)} m`));
+      element("span", link(scope, id), metres < Number.MAX_VALUE && element("span.quiet", ` ${distance(metres)}`));
     return [
       element("p", `Estimated from ${sources.filter(Boolean).join(" and ") || "its own past"}, ringed on the map.`),
       chips("neighbours", used, NEIGHBOURS_SHOWN, chip),

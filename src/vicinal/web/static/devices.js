@@ -16,7 +16,8 @@ const DRIFT = {
   learning: "Not known in its first three weeks",
 };
 
-const heard = (row) => (row.last_heard === null ? "not in 70 days" : moment(row.last_heard));
+const minute = (s) => moment(s).replace(/:\d\d$/, "");
+const heard = (row) => (row.last_heard === null ? "never, or not in 70 days" : minute(row.last_heard));
 const signed = (value) => `${value > 0 ? "+" : ""}${value.toFixed(1)}`;
 
 function level({ ratio, ratio_change, difference, difference_change, kind }) {
@@ -26,6 +27,7 @@ function level({ ratio, ratio_change, difference, difference_change, kind }) {
 
 const LISTS = {
   silent: { title: "silent for 3 hours", heading: "Last hour heard", fact: heard },
+  unheard: { title: "never heard, or not in 70 days", heading: "District", fact: (row) => row.district_id, onlyIfAny: true },
   cut_off: { title: "more silent with their whole gateway", heading: "Gateway", fact: (row) => row.gateway_id, onlyIfAny: true },
   weak: { title: "more sent under 75% this week", heading: "Capture", fact: (row) => percent(row.capture) },
   drifting: { title: "drifting", heading: "Against neighbours", fact: level },
@@ -81,7 +83,7 @@ export class Devices {
 
   #lists({ made_s, sensors, untold, lists }) {
     const list = ([name, { title, heading, fact, onlyIfAny }]) => {
-      const { count: all, rows } = lists[name];
+      const { count: all = 0, rows } = lists[name] ?? {}; // A node of an earlier release lacks some.
       if (onlyIfAny && !all) return [];
       const line = (row) => element("tr", element("td", link("sensor", row.sensor_id, row.kind)), element("td.quiet", fact(row)));
       return [
@@ -101,7 +103,8 @@ export class Devices {
     const drift = [DRIFT[row.drift_reason], level(row)].filter(Boolean).join(": ");
     return [
       element("h3", `As checked at ${moment(made_s)}`),
-      facts({ "Last heard": heard(row), "Week's capture": row.capture !== null && percent(row.capture), Drift: drift }),
+      // The panel above says it, and more freshly, of a sensor that was heard lately.
+      facts({ "Last heard": !state.heardLately && heard(row), "Week's capture": row.capture !== null && percent(row.capture), Drift: drift }),
     ];
   }
 }

@@ -89,6 +89,12 @@ export class History {
     this.rows.set(startS, row);
   }
 
+  /** The end of the last window or hour with a reading, or null if it holds none. */
+  get lastHeardS() {
+    const starts = [...this.rows].filter(([, row]) => row.observed > 0).map(([startS]) => startS);
+    return starts.length ? Math.max(...starts) + this.stepS : null;
+  }
+
   /** The starts of the windows that late data has revised, seen here or not. */
   get revised() {
     return this.hourly ? [] : [...this.rows].filter(([, row]) => row.version > 1).map(([startS]) => startS);

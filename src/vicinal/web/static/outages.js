@@ -23,6 +23,8 @@ function title({ gateways, devices, hubs_silent, end }) {
   return out === gateways.length ? `${all} out` : out ? `${out} of ${all} out` : `${all} back`;
 }
 
+const isBack = ({ gateways, devices }) => gateways.every(({ end }) => end) && !total(devices, "silent");
+
 /** The last moment at which most of it was still out. */
 export function peakS(outage) {
   if (outage.devices.length) return seconds(outage.end);
@@ -40,7 +42,7 @@ export function showOutages(city) {
       failed || outage.unconfirmed ? "li.unconfirmed" : "li",
       link("outage", outage.id, null, element("b", title(outage))),
       (failed || outage.unconfirmed) && [" ", tag("as last seen", "old")],
-      element("span.quiet", ` since ${moment(seconds(outage.start))}`),
+      element("span.quiet", ` ${isBack(outage) ? "after falling silent at" : "since"} ${moment(seconds(outage.start))}`),
       element("div.quiet", [shared(outage), ...states.map(([words, own]) => `${own.length} ${words}`)].filter(Boolean).join(" · ")),
       outage.devices.length && element("div.quiet", `in ${outage.devices.length > 1 ? plural(outage.devices.length, "district") : city.nameOf(outage.devices[0].district)}`),
       first.length && element("div.chips", "Repair first:", first.map(({ id }) => link("gateway", id))),
@@ -69,7 +71,7 @@ export function showOutage(city, outage) {
   fill(
     "reading",
     element("h2", title(outage), " ", tag(outage.state, outage.end ? "ended" : "dark")),
-    element("p", endS < startS ? `It began later, at ${moment(startS)}.` : `${outage.end ? "From" : "Since"} ${moment(startS)}, for ${duration(endS - startS)}.`),
+    element("p", endS < startS ? `It began later, at ${moment(startS)}.` : !outage.end && isBack(outage) ? `They fell silent at ${moment(startS)}.` : `${outage.end ? "From" : "Since"} ${moment(startS)}, for ${duration(endS - startS)}.`),
     outage.merged_into && element("p", "It has grown into ", link("outage", outage.merged_into, null, "a larger outage"), "."),
     !outage.complete && element("p.problem", "It may reach into districts that cannot be read just now."),
     facts({ ...outage.labels, In: element("span.chips", outage.districts.map(district)) }),

@@ -2,7 +2,7 @@
 
 import { state } from "./address.js";
 import { KINDS, PHONE, amount, bound, byId, category, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
-import { link, listed, moment, percent, plural, tag } from "./text.js";
+import { heardText, link, listed, moment, percent, plural, tag } from "./text.js";
 
 const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 16, ESTIMATED_SHOWN = 5, ESTIMATED_ON_PHONE = 2, LAPSED_NAMED = 3;
 
@@ -61,7 +61,7 @@ export function showEstimated(city, kind) {
   const rows = city.estimated(kind);
   const line = (row) => {
     const value = row.mean === null ? tag("unknown") : element("b", `≈ ${amount(row.mean, row.kind)}`);
-    const heard = element("span.quiet", row.kind !== kind && `${kindName(row.kind)}: `, `${percent(row.observed)} heard `, category(row));
+    const heard = element("span.quiet", row.kind !== kind && `${kindName(row.kind)}: `, `${heardText(row)} `, category(row));
     const made = link("district", row.id, row.kind, [element("b", city.nameOf(row.id)), element("span", value), heard, row.mean !== null && element("span.quiet", bound(row, row.kind))]);
     made.classList.add("estimate");
     return made;

@@ -4,7 +4,7 @@ import { state } from "./address.js";
 import { deskLinks } from "./desk.js";
 import { pastOutage } from "./outages.js";
 import { PHONE, amount, bound, byId, clock, duration, element, facts, figure, fill, kindName, link, listed, moment } from "./text.js";
-import { exactDuration, percent, plural, seconds, tag } from "./text.js";
+import { exactDuration, heardText, liveShare, percent, plural, seconds, tag } from "./text.js";
 import { isHazard, isNear, isSettled, look, nearest, reach, ruleAndPlace } from "./verdicts.js";
 
 const THRESHOLD_AT = 0.6; // of a gauge's width
@@ -38,14 +38,16 @@ const since = (time) => `since ${moment(seconds(time))}`;
 export function showAnswer(city, stale) {
   if (!city.risk) return fill("answer", element("h2.unknown", city.unpublished ? "Nothing was published then" : "Alerts are not known yet"));
   const { byDistrict, blind, madeUp, clear, groups, watched } = city.risk, old = stale || city.alertsOverdue, unknown = city.unknownDistricts;
-  const [first, ...rest] = [...counts(city.risk, false), unknown && { stage: "unknown", text: `${plural(unknown, "district")} unknown` }, ...counts(city.risk, true)].filter(Boolean);
+  const gaps = unknown && { stage: "unknown", text: `${plural(unknown, "district")} unknown` }, exercises = counts(city.risk, true);
+  // Anything real comes before an exercise, but on a simulated site the unknown districts are not real either.
+  const [first, ...rest] = [...counts(city.risk, false), ...(city.site.simulated ? [...exercises, gaps] : [gaps, ...exercises])].filter(Boolean);
   const sure = clear && !old && city.isWhole, calm = !sure ? "No alerts known" : watched ? "All clear" : "No rule watches this city";
   const near = [...byDistrict.values()].filter((lines) => lines[0].stage === "under" && lines.some(isNear)).length;
   const partial = city.estimated(state.kind).filter((row) => row.status === "partial");
   const largest = city.outages.open.find(({ gateways, devices }) => gateways.some(({ end }) => !end) || devices.some(({ silent }) => silent));
   const doubts = [
     near && `${plural(near, "district")} near a threshold`,
-    partial.length && `${plural(partial.length, "district")} estimated, with ${partial.length > 1 ? "as little as " : ""}${percent(partial[0].observed)} heard`,
+    partial.length && `${plural(partial.length, "district")} estimated, ${partial.length > 1 ? "the worst " : ""}with ${heardText(partial[0])}`,
   ];
   fill(
     "answer",
@@ -154,7 +156,7 @@ function gauge({ known, terms }, scale) {
 }
 
 const linesIn = (city, district) => city.risk?.byDistrict.get(district) ?? [];
-const isDark = (city, district) => city.rows(state.kind).get(district)?.observed <= 0.5 || linesIn(city, district).some(({ stage, old }) => stage === "dark" && !old);
+const isDark = (city, district) => liveShare(city.rows(state.kind).get(district) ?? {}) <= 0.5 || linesIn(city, district).some(({ stage, old }) => stage === "dark" && !old);
 
 /** Those that are not calm, and the nearest of the kind on show. */
 function notable(lines) {

@@ -82,12 +82,18 @@ const digits = (kind) => KINDS.get(kind)?.digits ?? 1;
 export const figure = (value, kind) => value.toFixed(digits(kind));
 export const amount = (value, kind) => `${figure(value, kind)} ${KINDS.get(kind)?.unit ?? ""}`;
 export const clock = (s) => new Date(s * 1000).toLocaleTimeString("en-GB");
-export const moment = (s) => (Date.now() / 1000 - s < 43200 ? clock(s) : new Date(s * 1000).toLocaleString());
+export const moment = (s) => (Date.now() / 1000 - s < 43200 ? clock(s) : new Date(s * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }));
 export const statusOf = (row) => (row.status !== "partial" ? row.status : row.observed ? "partly estimated" : "estimated");
 
 /** Never 100% or 0% by rounding. */
 export const percent = (share) =>
   `${share > 0 && share < 1 ? Math.min(99, Math.max(1, Math.round(100 * share))) : 100 * share}%`;
+
+/** A slow device is seldom heard even if all is well, so a district of those goes by how many are on time. */
+export const liveShare = (row) => row.on_time ?? row.observed;
+export const heardText = ({ observed, on_time }) =>
+  `${percent(observed)} heard${on_time == null ? "" : `, ${on_time === 1 ? "none" : percent(1 - on_time)} overdue`}`;
+export const distance = (metres) => (metres < 1000 ? `${Math.round(metres)} m` : `${(metres / 1000).toFixed(1)} km`);
 
 /** A bound's lower end. An estimate is not shown to reach below what air can hold, though a sensor may read so. */
 export function lowEnd({ mean, lo }, kind) {

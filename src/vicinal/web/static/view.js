@@ -3,7 +3,7 @@
 import { spotId, spotOf, state } from "./address.js";
 import { Dots, MARKS } from "./dots.js";
 import { ACCENT, ALARM, CAUTION, DOUBT, EXERCISE, INK, RAMP, STATUS_COLOURS } from "./scale.js";
-import { KINDS, PHONE, amount, byId, count, element, exactDuration, figure, kindName } from "./text.js";
+import { KINDS, PHONE, amount, byId, count, element, exactDuration, figure, kindName, liveShare } from "./text.js";
 import { look, urgency } from "./verdicts.js";
 
 const LABEL_PX = { x: 66, y: 34 };
@@ -160,7 +160,7 @@ export class View {
     const city = this.#city, { kind, mode, choice } = state, view = this.map.getBounds(), made = [];
     const districts = city.districts.map((each) => ({ ...each, scope: "district", row: rows.get(each.id), line: this.#worst(each.id) }));
     const places = [...(city.risk?.byPlace ?? [])].map(([id, lines]) => ({ scope: "place", id, name: id, centre: city.placeAt(id), line: marked(lines) }));
-    const claim = ({ id, line, row }) => 4 * urgency(line ?? { stage: "under" }) + 2 * (id === choice?.id) + 1 - (row?.observed ?? 0);
+    const claim = ({ id, line, row }) => 4 * urgency(line ?? { stage: "under" }) + 2 * (id === choice?.id) + 1 - (row ? liveShare(row) : 0);
     const labelled = [...districts, ...places.filter(({ line, centre }) => line && centre)].sort((a, b) => claim(b) - claim(a));
     this.#labels.clearLayers();
     for (const { scope, id, name, centre, row, line } of labelled) {
@@ -293,8 +293,8 @@ function legend(city, kind, mode, scale, tally) {
     ...(!shown || (derived && mode !== "status") ? [] : mode === "truth" ? [missed] : statuses),
     tally.suspect && entry("suspect", tally.suspect, "suspect"),
     tally.places && entry("place", tally.places, tally.places === 1 ? "place" : "places"),
-    entry("silent", city.silentGateways.length, `silent gateway${city.silentGateways.length === 1 ? "" : "s"}`),
+    city.hasGateways && entry("silent", city.silentGateways.length, `silent gateway${city.silentGateways.length === 1 ? "" : "s"}`),
     shown < city.cells.length &&
-      element("span.quiet", shown ? "Counts are for this part of the city." : "Zoom in to see sensors."),
+      element("span.quiet", shown ? "Counts are for this part of the map." : "Zoom in to see sensors."),
   ];
 }
