@@ -1,4 +1,5 @@
 # Scrapes every central node. Copy ca.pem and a reader token from the site's folder to the paths below.
+# If the site has a reader_certificate, trust that certificate's authority in place of ca.pem.
 rule_files:
   - rules.yml
 
@@ -11,4 +12,10 @@ scrape_configs:
     authorization:
       credentials_file: /etc/prometheus/vicinal/reader.token
     static_configs:
-      - targets: ["central1.example.org:8443", "central2.example.org:8443", "central3.example.org:8443"]
+      - targets: ["central1.example.org:8400", "central2.example.org:8400", "central3.example.org:8400"]
+
+  # For a site with hubs. Their metrics need no token, and their port has the certificate that devices see.
+  # - job_name: vicinal-hubs
+  #   scheme: https
+  #   static_configs:
+  #     - targets: ["HUB1:PORT", "HUB2:PORT"]

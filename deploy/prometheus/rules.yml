@@ -1,4 +1,4 @@
-# Alerts about Vicinal itself, for ten-second windows. Vicinal sends heat and pollution alerts on its own.
+# Alerts about Vicinal itself, for windows of any length. Vicinal sends heat and pollution alerts on its own.
 groups:
   - name: vicinal
     rules:
@@ -10,7 +10,7 @@ groups:
           summary: No central node answers, so nothing is published and no alert can fire.
 
       - alert: VicinalNotPublishing
-        expr: min by (cell) (vicinal_newest_window_age_seconds) > 25
+        expr: min by (cell) (vicinal_overdue_seconds) > 15
         labels: {severity: critical}
         annotations:
           summary: "Cell {{ $labels.cell }} has missed its 15 s deadline."
@@ -21,6 +21,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Cell {{ $labels.cell }} keeps publishing late. `vicinal status` names the cause."
+
+      # A late window shows for 30 s, so on long windows the rule above never sees two in a row.
+      - alert: VicinalWindowWasLate
+        expr: min by (cell) (vicinal_wait_seconds) > 15
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has published a window late."
 
       - alert: VicinalNoMajority
         expr: max by (cell) (vicinal_majority or 0 * vicinal_planned_cell) == 0
@@ -42,6 +50,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} cells lack a replica, and one more failure can stop them. See `vicinal status`."
+
+      - alert: VicinalMoveUnfinished
+        expr: max(vicinal_moving_cells) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} cells are still moving a replica. See `vicinal status`."
+
+      - alert: VicinalReplicaWithoutMajority
+        expr: vicinal_majority == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot vote in cell {{ $labels.cell }}."
 
       - alert: VicinalPeerUnheard
         expr: vicinal_peer_up == 0
@@ -71,6 +93,21 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the gateways of cell {{ $labels.cell }} are silent."
 
+      - alert: VicinalDevicesSilent
+        expr: min by (cell) (vicinal_silent_devices / vicinal_devices) > 0.02
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the devices of cell {{ $labels.cell }} are silent."
+
+      # A gateway tells only the node that it calls.
+      - alert: VicinalGatewayInTrouble
+        expr: max(vicinal_gateways_in_trouble) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway withholds, refuses or drops readings. `vicinal status` names it."
+
       - alert: VicinalHubInTrouble
         expr: min(vicinal_hubs_in_trouble) > 0
         for: 1m
@@ -94,9 +131,10 @@ groups:
         annotations:
           summary: "Bounds for {{ $labels.scope }} {{ $labels.kind }} hold the truth less often than promised."
 
+      # A probe's 503 is its answer, and no refusal.
       - alert: VicinalReadsRefused
         expr: >-
-          sum by (instance) (rate(vicinal_http_requests_total{status=~"429|5.."}[5m]))
+          sum by (instance) (rate(vicinal_http_requests_total{status=~"429|5..", route!~"/readyz|/safe-to-stop"}[5m]))
           / sum by (instance) (rate(vicinal_http_requests_total[5m])) > 0.05
         for: 5m
         labels: {severity: warning}

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from verification.simulation.loop import VirtualLoop
+from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.failure_detector import FailureDetector
 from vicinal.node.diagnosis import causes
 from vicinal.node.diagnosis.disk import DiskProbe
@@ -148,3 +149,10 @@ def test_a_sound_spare_is_chosen_and_a_strained_one_only_if_there_is_no_other():
 @pytest.mark.parametrize("unable", [NODES[:2], NODES[:3], NODES])
 def test_a_fault_of_several_disks_at_once_replaces_none(unable):
     assert replicas_after(60, unable) == {NODES[:3]}
+
+
+def test_an_ended_cells_last_samples_do_not_make_its_node_slow():
+    replica = SimpleNamespace(pace=SimpleNamespace(slow_part=lambda: "disk"))
+    for publishes, part in (True, "disk"), (False, ""):
+        cell = SimpleNamespace(_boot=(None, replica, None), _publishes=lambda publishes=publishes: publishes)
+        assert HeldCell.slower_in(cell) == part

@@ -32,7 +32,7 @@ def test_a_silent_device_is_reached_from_its_district_and_says_how_long_it_has_b
     expect(page.locator("#evidence")).to_contain_text("20 devices with readings missing")
     page.locator("#evidence").get_by_role("link", name="dev166").press("Enter")
     expect(page.locator("#reading")).to_contain_text(
-        re.compile(r"This area is dark.*No reading since .*, for 50 s")
+        re.compile(r"No reading since .*, for 50 s.*This area is dark")
     )
 
 
@@ -51,3 +51,19 @@ def test_an_outage_that_is_back_does_not_give_its_start_as_the_time_of_return(pa
     hubbed_town.publish(1)
     visit(page, hubbed_town.rig)
     expect(page.locator("#outages")).to_contain_text("devices back after falling silent at")
+
+
+def test_a_link_to_a_past_outage_opens_at_its_peak_and_a_part_of_an_id_finds_devices(page, hubbed_town):  # noqa: F811
+    town = hubbed_town
+    town.publish(2)
+    town.publish(5, deaf=groups_in(town.rig, "isle"))
+    town.unheard = ["dev166"]
+    town.publish(3)
+    town.unheard = ()
+    town.publish(20)
+    (outage,) = town.rig.get("/v1/outages")["past"]
+    visit(page, town.rig, f"#outage={outage['id']}")
+    expect(page.locator("#reading h2")).to_have_text("20 devices silent open")
+    page.locator("#find input").fill("ev18")
+    page.locator("#find input").press("Enter")
+    expect(page.locator("#matches")).to_contain_text("dev185 PM2.5 sensor")

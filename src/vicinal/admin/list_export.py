@@ -10,6 +10,7 @@ from vicinal.admin.exchange import Say, ask_news, check_one_chain, fetch, title
 from vicinal.core.errors import InputError
 from vicinal.recording.list_writer import write_sensor_list
 from vicinal.replication.reconfiguration.messages import AskAcceptor
+from vicinal.site.files import sync_with_name
 from vicinal.site.site import Site
 
 
@@ -29,6 +30,7 @@ def export_list(site: Site, out: Path, say: Say) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         answered, newest = asyncio.run(catch_up(Path(scratch))), site.newest
         write_sensor_list(out, newest.city, newest.calibrations, newest.labels, site.shared.kinds)
+    sync_with_name(out)
     staleness.note_exported(site, out if is_new else None)
     say(f"Wrote the {len(newest.city):,} sensors of {title(newest).lower()} to {out}.")
     if not answered:

@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.site.files import make_folder, sync, sync_with_name
 
 HOLD = "hold"
 TRUST_CLOCK = "trust-clock"
@@ -30,12 +31,23 @@ class GatewayState(msgspec.Struct, frozen=True):
 
 def hold(data_dir: Path) -> None:
     """The gateway sends nothing until `resume`. It goes on closing and spooling windows."""
-    data_dir.mkdir(parents=True, exist_ok=True)
-    (data_dir / HOLD).touch()
+    make_folder(data_dir)
+    _raise_flag(data_dir / HOLD)
+
+
+def _raise_flag(path: Path) -> None:
+    path.touch()
+    sync_with_name(path)
+
+
+def _lower_flag(path: Path) -> None:
+    if path.exists():
+        path.unlink(missing_ok=True)
+        sync(path.parent)
 
 
 def resume(data_dir: Path) -> None:
-    (data_dir / HOLD).unlink(missing_ok=True)
+    _lower_flag(data_dir / HOLD)
 
 
 def is_held(data_dir: Path) -> bool:
@@ -44,13 +56,13 @@ def is_held(data_dir: Path) -> bool:
 
 def trust_clock(data_dir: Path) -> None:
     """Releases the reports that earlier clocks filed, on the operator's word that those were right."""
-    (data_dir / TRUST_CLOCK).touch()
+    _raise_flag(data_dir / TRUST_CLOCK)
 
 
 def take_trust_clock(data_dir: Path) -> bool:
     asked = (data_dir / TRUST_CLOCK).exists()
     if asked:
-        (data_dir / TRUST_CLOCK).unlink(missing_ok=True)
+        _lower_flag(data_dir / TRUST_CLOCK)
     return asked
 
 

@@ -27,7 +27,7 @@ class Memo(Generic[T]):
         self._data = self._synced_data = b""
         self._syncing = threading.Lock()
         self.lost = False
-        """Whether `read` found only damaged files."""
+        """Whether `read` found only damaged or blank files."""
         self.is_behind = False
         """Whether the last `write` failed."""
         self._decode, self._notices = msgspec.json.Decoder(value_type).decode, notices
@@ -38,6 +38,9 @@ class Memo(Generic[T]):
         for path in (self._plain, *self._copies, self._synced):
             try:
                 data = path.read_bytes()
+                if path in self._copies and not any(data):  # A power cut leaves an unsynced file blank.
+                    self.lost = True
+                    continue
                 values.append(
                     self._decode(data if path == self._plain else unwrap(_MAGIC, FORMAT, data, path))
                 )

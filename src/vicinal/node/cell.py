@@ -268,7 +268,8 @@ class HeldCell:
         return self._boot is not None and self._boot[2].worker.is_overloaded()
 
     def slower_in(self) -> str:
-        return self._boot[1].pace.slow_part() if self._boot else ""
+        """An ended cell takes no new samples, so its last ones say nothing of the present."""
+        return self._boot[1].pace.slow_part() if self._boot and self._publishes() else ""
 
     def fitness(self) -> CellFitness:
         if self._boot is None:

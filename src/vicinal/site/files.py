@@ -41,6 +41,13 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_with_name(path: Path) -> None:
+    """Makes a file that was just written outlast a power cut. A pipe or a terminal is left alone."""
+    if path.is_file():
+        sync(path)
+        sync(path.resolve().parent)
+
+
 def make_folder(path: Path) -> None:
     """Creates a folder and its parents, so that they outlast a power cut."""
     if path.is_file():

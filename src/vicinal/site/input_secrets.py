@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from vicinal.core.errors import InputError
 from vicinal.core.toml import read_toml
 from vicinal.site import paths
-from vicinal.site.files import SECRET, make_folder, safe_name, write_new
+from vicinal.site.files import SECRET, make_folder, safe_name, sync_with_name, write_new
 from vicinal.site.settings import is_loopback
 
 GATEWAY = "{gateway}"
@@ -121,9 +121,16 @@ def make_secrets(site_path: Path, gateway: str) -> None:
             )
         pattern = str(section.settings.get(_MADE_UP.get(section.protocol, ""), ""))
         path = site_path / own_path(pattern, gateway)
-        if _is_own_in_site(pattern) and section.serves(gateway) and not path.exists():
+        if not (_is_own_in_site(pattern) and section.serves(gateway)):
+            continue
+        if not path.exists():
             make_folder(path.parent)
             write_new(path, f"{secrets.token_hex(24)}\n".encode(), SECRET)
+            sync_with_name(path)
+        elif not path.stat().st_size:
+            raise InputError(
+                f"{path} is empty; put back the secret that the devices have, or delete it to get a new one"
+            )
 
 
 def _is_known(site_path: Path, gateway: str) -> bool:

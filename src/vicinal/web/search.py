@@ -77,7 +77,7 @@ def matches(shown: Configuration, text: str, kind: int | None = None) -> list[Ma
     """One more than can be listed, of those whose name or label has each word of the text.
 
     Case, accents and punctuation are forgiven. Whole words come first, then districts, then short names,
-    and then sensors of the `kind`.
+    and then sensors of the `kind`. If nothing matches, parts of sensors' ids do.
     """
     words = _WORD.findall(_plain(text)) or _plain(text).split()
 
@@ -102,8 +102,16 @@ def matches(shown: Configuration, text: str, kind: int | None = None) -> list[Ma
             for (sensor, code), labels in shown.labels.of_sensors(district).items():
                 yield from (Match("sensor", sensor, label, code) for label in labels.values() if fits(label))
 
+    def found_by_id() -> Iterator[Match]:
+        for district in shown.sensors.district_ids:
+            ids = shown.sensors.of_district(district).sensor_ids
+            yield from (Match("sensor", name, name, kind) for name in filter(fits, dict.fromkeys(ids)))
+
     best = dict[tuple[str, str], Match]()
-    for match in sorted(islice(found(), COMPARED_MAX), key=distance) if words else ():
+    listed = list(islice(found(), COMPARED_MAX)) if words else []
+    if words and not listed:  # Last of all, as it unpacks the whole list.
+        listed = list(islice(found_by_id(), MATCHES_MAX + 1))
+    for match in sorted(listed, key=distance):
         best.setdefault((match.scope, match.id), match)
     return list(islice(best.values(), MATCHES_MAX + 1))
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Coroutine
+from collections.abc import Collection, Coroutine
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
@@ -46,6 +46,8 @@ ASIDE_S = 5.0
 """How often a stream looks whether an ended cell that it has set aside can be confirmed again."""
 RETURN_S = 1.0
 """Likewise for a present cell, which only a partial stream goes without."""
+PUT_OFF_S = 2.0
+"""Likewise for revisions that could not be read."""
 RESUME_S = 0.1
 BEHIND_WINDOWS = 3
 
@@ -101,6 +103,8 @@ class _Feed:
         """Whether the reader has taken its last large event quickly."""
         self._partial = flag_of(request, "partial")
         self._unavailable: list[str] | None = None
+        self._put_off: Collection[tuple[str, int]] = ()
+        self._retrying: asyncio.Task[None] | None = None
         resumed, start = (
             request.headers.get("Last-Event-ID") or request.query.get("cursor"),
             request.query.get("from"),
@@ -121,6 +125,10 @@ class _Feed:
                 except Unavailable as error:
                     if not self._partial or isinstance(error, Overloaded):
                         raise
+                finally:
+                    if self._retrying:
+                        self._retrying.cancel()
+                        self._retrying = None
             self._check_unchanged()
             await asyncio.sleep(RESUME_S)
 
@@ -161,6 +169,7 @@ class _Feed:
             stack.callback(asyncio.create_task(_await_any(node, list(aside), gap_s, subscription)).cancel)
         subscription.advance()
         self._place, self._unavailable = subscription.place, unavailable
+        self._put_off = subscription.put_off
         return subscription
 
     async def _stream(self, subscription: Subscription) -> None:
@@ -171,7 +180,7 @@ class _Feed:
                 owed = await subscription.next()
                 if owed and self._may_be_slow(*owed):
                     await node.limits.transfers.await_trial()
-                if entry := owed and await node.reads.window(*owed, interest.detail):
+                if entry := owed and await self._read(subscription, *owed):
                     return entry.serial, await _event(node, entry, interest, self._members())
                 subscription.advance()
                 self._place = subscription.place
@@ -182,6 +191,32 @@ class _Feed:
             subscription.advance(serial)
             self._place = subscription.place
             await self._emit(parts)
+
+    async def _read(self, subscription: Subscription, cell: str, window: int) -> Entry | None:
+        """Puts off a revision that cannot be read while its cell can, so that it holds up no other."""
+        reads = self._node.reads
+        try:
+            return await reads.window(cell, window, self._interest.detail)
+        except Unavailable as error:
+            if isinstance(error, Overloaded) or not subscription.is_sending_revision():
+                raise
+        await reads.newest(cell, self._interest.detail)
+        subscription.postpone(cell, window)
+        self._retrying = self._retrying or asyncio.create_task(self._retry(subscription))
+        return None
+
+    async def _retry(self, subscription: Subscription) -> None:
+        """Runs beside the stream, which a store that hangs must not hold up."""
+        while True:
+            await asyncio.sleep(PUT_OFF_S)
+            for (cell, span), windows in list(subscription.put_off.items()):
+                try:
+                    await self._node.reads.window(cell, min(windows), self._interest.detail)
+                except Unavailable:
+                    continue
+                except Exception as error:
+                    return subscription.note_failure(error)
+                subscription.take_up(cell, span)
 
     def _may_be_slow(self, cell: str, window: int) -> bool:
         """A slow reader of whole windows falls behind, to ones that no other reader shares."""
@@ -214,7 +249,11 @@ class _Feed:
 
     def _members(self) -> dict[str, list[str]]:
         """What every event of a partial stream has."""
-        return {} if self._unavailable is None else {"unavailable": self._unavailable}
+        if self._unavailable is None:
+            return {}
+        cells = {cell for cell, _ in self._put_off}
+        behind = (district for cell in cells for district in self._node.site.cell(cell).districts)
+        return {"unavailable": sorted({*self._unavailable, *behind})}
 
     async def _heartbeat(self, fields: bytes = b"") -> None:
         await self._emit([fields, b"event: heartbeat\ndata: ", msgspec.json.encode(self._members())])

@@ -7,7 +7,8 @@ New windows go first. Revisions go in sweeps from the oldest window to the newes
 behind a sweep waits for the next. So every event moves the cursor on, and no window can hold up another.
 
 While a cell's older windows cannot be confirmed, only the later ones are sent. The cursor then keeps what the
-reader had before, so that whatever it has missed is owed to it once they can be.
+reader had before, so that whatever it has missed is owed to it once they can be. It does the same while
+revisions are put off because they cannot be read, as when they are only in an archive that is down.
 """
 
 import asyncio
@@ -63,6 +64,8 @@ class Subscription:
         self._sending: Owed | None = None
         self._queue: list[Owed] = []
         self._queued: set[Owed] = set()
+        self.put_off: dict[tuple[str, int], set[int]] = {}
+        """The revised windows that wait until they can be read, by cell and span."""
         self._failure: Exception | None = None
         self._changed = asyncio.Event()
 
@@ -139,6 +142,22 @@ class Subscription:
         if len(self._queue) > OWED_MAX:
             self.note_failure(Overloaded(f"this subscriber has fallen {OWED_MAX} windows behind"))
 
+    def is_sending_revision(self) -> bool:
+        """Whether the window that `next` gave last is no new one."""
+        return self._sending is None
+
+    def postpone(self, cell: str, window: int) -> None:
+        """Puts off a revision, and all others of its span, until `take_up`. The cursor keeps them owed."""
+        self.put_off.setdefault((cell, window // SPAN), set()).add(window)
+        self._positions[cell] = replace(self._positions[cell], goal=None)
+
+    def take_up(self, cell: str, span: int) -> None:
+        self._owe_windows(cell, sorted(self.put_off.pop((cell, span))))
+
+    def _stays_behind(self, cell: str) -> bool:
+        """Whether the cursor must keep what the reader had of the cell."""
+        return bool(self._watchers[cell].floor) or any(each == cell for each, _ in self.put_off)
+
     def note_failure(self, error: Exception) -> None:
         self._failure = error
         self._changed.set()
@@ -157,7 +176,7 @@ class Subscription:
         if owed.turn == THIS_SWEEP:
             if self._swept is None:
                 for cell, watcher in self._watchers.items():
-                    if not watcher.floor:
+                    if not self._stays_behind(cell):
                         self._positions[cell] = self._positions[cell].aiming_at(watcher.snapshot())
             self._swept = max(self._swept or START, (owed.first, owed.cell if owed.listed else ""))
         if not owed.listed:
@@ -168,6 +187,9 @@ class Subscription:
         if owed.turn == NEW:
             self._positions[owed.cell] = self._positions[owed.cell].reaching(owed.end)
             self._sending = owed
+        elif (owed.cell, owed.first // SPAN) in self.put_off:
+            self.postpone(owed.cell, owed.first)
+            return None
         return owed.cell, owed.first
 
     def advance(self, serial: int | None = None) -> None:
@@ -181,7 +203,7 @@ class Subscription:
         if not self._queue:
             self._swept = None
             for cell, watcher in self._watchers.items():
-                had = self._positions[cell].had if watcher.floor else watcher.snapshot()
+                had = self._positions[cell].had if self._stays_behind(cell) else watcher.snapshot()
                 self._positions[cell] = Position(watcher.edge, had)
         elif self._queue[0].turn == NEXT_SWEEP:
             self._swept = None

@@ -6,6 +6,8 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.entry import Entry
 from vicinal.replication.store import SPAN
+from vicinal.results.index import Index
+from vicinal.results.selection import Selection
 from vicinal.site.chain import Chain
 from vicinal.site.parts import EditedPart
 from vicinal.site.plan import Configuration
@@ -15,21 +17,27 @@ STEP = 30
 
 
 async def last_window(
-    catalog: Catalog, reads: Coordinator, newest: Entry, scope: str, name: str
+    catalog: Catalog, reads: Coordinator, newest: Entry, scope: str, name: str, rows: Selection | None = None
 ) -> int | None:
     """The last window that has a retired sensor or district, or None if it has yet to appear.
+
+    With `rows`, it is the last that has any of those rows of the id.
 
     It left with some edit. A replica that lacked the edit may have gone on publishing it for a few windows,
     so the search goes forwards from the edit's first window before it goes back.
     """
     cell, chain = newest.cell, catalog.site.configurations
     edit = catalog.site.named(cell, newest.summary.configuration)
-    if scope == "sensor" and name not in edit.retired:
+    if scope == "sensor" and rows is None and name not in edit.retired:
         return None
-    earliest = partial(_earliest, catalog, cell, scope, name)
+    earliest = partial(_earliest, catalog, cell, scope, name, rows)
 
     async def having(first: int, end: int) -> list[int]:
-        return [each.window for each in await reads.windows(cell, first, end) if each.index.has(scope, name)]
+        return [
+            each.window
+            for each in await reads.windows(cell, first, end)
+            if holds(each.index, scope, name, rows)
+        ]
 
     # A run of configurations may have no window, as when a return was called off.
     while (edit := earliest(edit, has=False)).edit:
@@ -49,15 +57,25 @@ async def last_window(
     return None
 
 
+def holds(index: Index, scope: str, name: str, rows: Selection | None) -> bool:
+    return index.has(scope, name) if rows is None else bool(index.rows_of(scope, name, rows))
+
+
 def _earliest(
-    catalog: Catalog, cell: str, scope: str, name: str, configuration: Configuration, has: bool
+    catalog: Catalog,
+    cell: str,
+    scope: str,
+    name: str,
+    rows: Selection | None,
+    configuration: Configuration,
+    has: bool,
 ) -> Configuration:
     """The first of the unbroken run of configurations, up to this one, that have it or that lack it."""
     while configuration.edit:
         before = catalog.site.configurations[configuration.number - 2]
         if (
             _may_differ(catalog.site, before, configuration, scope, name)
-            and catalog.index(cell, before.name).has(scope, name) != has
+            and holds(catalog.index(cell, before.name), scope, name, rows) != has
         ):
             break
         configuration = before

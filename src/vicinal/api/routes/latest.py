@@ -100,7 +100,10 @@ async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
     name, selection = request.match_info["id"], selection_of(request, node.catalog.kinds)
     form = format_of(request, ("json", "csv"))
-    entries = await entries_of(node, scope, name, request.query.get("at"))
+    at = request.query.get("at")
+    entries = await (
+        _last_entries(node, scope, name, selection) if at is None else entries_of(node, scope, name, at)
+    )
     if form == "csv":
         excerpt = Excerpt(selection, form, ids=(name,))
         fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries]
@@ -114,7 +117,7 @@ async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamR
 
 
 async def newest_body(node: ReadNode, scope: str, name: str, selection: Selection) -> bytes:
-    entries = await entries_of(node, scope, name)
+    entries = await _last_entries(node, scope, name, selection)
     return b'{"results":[%b]}' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
 
 
@@ -138,6 +141,21 @@ def newest_bodies(
         return [each and b'{"results":[%b]}' % each for each in fragments]
 
     return bodies()
+
+
+async def _last_entries(node: ReadNode, scope: str, name: str, selection: Selection) -> list[Entry]:
+    """The id's newest entries or, if the kinds asked for are all retired, the last that has one of them."""
+    entries, reads, detail = await entries_of(node, scope, name), node.reads, scope != "district"
+    rows = Selection(kinds=selection.kinds)
+    if not rows.kinds or scope == "place" or any(each.index.rows_of(scope, name, rows) for each in entries):
+        return entries
+    for cell in await reads.homes(scope, name):
+        if (entry := await reads.newest(cell, detail)) and not entry.index.rows_of(scope, name, rows):
+            last = await retired.last_window(node.catalog, reads, entry, scope, name, rows)
+            entry = None if last is None else await reads.window(cell, last, detail)
+        if entry:
+            return [entry]
+    return entries
 
 
 async def entries_of(node: ReadNode, scope: str, name: str, at: str | None = None) -> list[Entry]:

@@ -7,6 +7,7 @@ import re
 from functools import lru_cache
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 
@@ -104,6 +105,8 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
     scrape.add("gateway_backlog_reports", "Reports that gateways say they have yet to deliver", backlog)
     noticed = sum(bool(gateway.notices) for gateway in status.gateways)
     scrape.add("gateways_with_notices", "Gateways that report a trouble of their own", noticed)
+    losing = sum(bool(gateway.problems()) for gateway in status.gateways)
+    scrape.add("gateways_in_trouble", "Gateways that withhold, refuse or drop readings", losing)
     scrape.add("gateways_fallen_back", "Gateways on HTTPS, as their datagrams fail", status.fallen_back)
     for hub in status.hubs:
         scrape.add("hub_heard", "Whether this node hears the hub", not hub.is_silent(), hub=hub.hub)
@@ -143,6 +146,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
     if newest is None and first and timing.start_s(first) < status.now_s < timing.start_s(end):
         newest = first - 1
     age_s = None if newest is None or newest + 1 >= end else status.now_s - timing.close_s(newest)
+    overdue_s = None if age_s is None else max(age_s - timing.window_s, 0.0)
     archived = status.archived_before.get(cell.cell)
     lag_s = status.now_s - timing.start_s(archived) if archived else 0.0
     for name, meaning, value in (
@@ -150,6 +154,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
         ("caught_up", "Whether this replica has caught up since it started", cell.caught_up),
         ("catch_up_remaining_windows", "Windows yet to fetch", cell.catch_up_total - cell.catch_up_done),
         ("newest_window_age_seconds", "Since the newest published window closed", age_s),
+        ("overdue_seconds", "Since the next window to publish closed; 0 while it is open", overdue_s),
         ("publish_delay_seconds", "From the newest window's close to its commit", cell.delay_s),
         ("wait_seconds", "The longest of the last three windows' and of the next", cell.wait_s),
         ("grace_seconds", "How long publishing waits for expected reports", cell.grace_s),
@@ -176,13 +181,17 @@ def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
     scrape.add("gateways", "Gateways with sensors in the cell", len(pole_gateways(listed)), cell=cell)
     silent = len(pole_gateways(names[at] for at in entry.summary.silent_gateways.tolist()))
     scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)
+    city, owned = index.layout.city, index.layout.owned
+    on_hubs = np.flatnonzero(np.array([is_group(name) for name in names], bool)[city.gateway[:owned]])
+    devices = len(np.unique(city.id_hashes[on_hubs])) if len(on_hubs) else 0
+    scrape.add("devices", "Devices of the cell that report to hubs", devices, cell=cell)
+    out = 0
     if page := record.decode(entry.summary.outages):
         spells = [spell for spell in page.spells if spell.end is None]
         deaf = sum(each.connected_until >= page.window and not is_group(each.gateway.id) for each in spells)
-        if any(map(is_group, listed)):
-            devices = sum(each.gateway.sensors - each.back for each in spells if is_group(each.gateway.id))
-            scrape.add("silent_devices", "Devices on hubs that are silent in an outage", devices, cell=cell)
+        out = sum(each.gateway.sensors - each.back for each in spells if is_group(each.gateway.id))
         scrape.add("silent_gateways_connected", "Those of them that still call a node", deaf, cell=cell)
+    scrape.add("silent_devices", "Devices on hubs that are silent in an outage", out, cell=cell)
     values = entry.values("district", DISTRICT_ROWS, index.rows_in("district", DISTRICT_ROWS))
     rows = fragment(entry, values, DISTRICT_ROWS.stats)
     for row in msgspec.json.decode(b"[%b]" % rows, type=list[Result]):

@@ -9,6 +9,7 @@ import typer
 from vicinal.cli.commands.replay import LIKELY_HELP
 from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
+from vicinal.site.files import sync_with_name
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
@@ -95,6 +96,7 @@ def command(
             some_of("--scope", scope, files.SCOPES) if scope else (), kinds, ids or (), stats
         )
         rows, until_s = export.export(site, out, (start_s, end_s), zone, step, chosen)
+        sync_with_name(out)
         print(f"Wrote {out}: {rows:,} validated results, up to {time_text(until_s)}")
         return
     viewed = View(one_of("--view", view, list(View)))
@@ -136,6 +138,7 @@ def command(
             if out.suffix.lower() == ".csv"
             else write_results(every, exports[0].timing, out)
         )
+    sync_with_name(out)
     first_s, last_s, missing = extents[0][0], extents[-1][1], sum(each[2] for each in extents)
     gaps = f"; {missing:,} windows of that period are not published" if missing else ""
     print(f"Wrote {out}: {rows:,} results from {time_text(first_s)} to {time_text(last_s)}{gaps}")

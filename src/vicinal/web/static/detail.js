@@ -7,7 +7,7 @@ import { deskLinks } from "./desk.js";
 import { showGateway } from "./gateway.js";
 import { HOUR_S, History, spanS } from "./history.js";
 import { isUnanswered, paced } from "./nodes.js";
-import { peakS, showOutage } from "./outages.js";
+import { devicesPeakS, peakS, showOutage } from "./outages.js";
 import { judgements, surroundings } from "./risk.js";
 import { SPOT_REASONS, showSpot } from "./spot.js";
 import { givesLongMeans, lastHour, traits } from "./traits.js";
@@ -133,11 +133,17 @@ export class Detail {
   /** A link to one that has since ended opens at its own time. */
   async #outage(choice) {
     const { time } = state, then = isThen();
-    const outage = await this.#nodes.get(`/v1/outages/${encodeURIComponent(choice.id)}`, then ? { at: time } : {}).catch((error) => {
-      if (!then || error.status !== 404) throw error;
-    });
+    const path = `/v1/outages/${encodeURIComponent(choice.id)}`;
+    const outageAt = (at) =>
+      this.#nodes.get(path, { at }).catch((error) => {
+        if (error.status !== 404) throw error;
+      });
+    const outage = await (then ? outageAt(time) : this.#nodes.get(path, {}));
     if (!outage) return { problem: "No such outage was known at that time." };
-    if (choice.linked && outage.end && time === null && state.choice === choice) location.replace(addressOf("outage", choice.id, null, peakS(outage)));
+    if (choice.linked && outage.end && time === null) {
+      const atS = outage.devices.length ? await devicesPeakS(outage, this.#city.site.window_s, outageAt) : peakS(outage);
+      if (state.choice === choice) location.replace(addressOf("outage", choice.id, null, atS));
+    }
     choice.linked = false;
     return { outage };
   }
@@ -168,14 +174,15 @@ export class Detail {
     const district = choice.scope === "district", judged = district && judgements(city, choice.id);
     const around = choice.scope === "place" && found?.row && surroundings(city, city.placeAt(choice.id), choice.id);
     const home = choice.scope === "sensor" && found?.row && !found.retired && city.sensor(choice.id, found.row.kind);
-    const caution = around ? around.caution : home && found.row.status !== "exact" && surroundings(city, home.at).caution;
+    const caution = home && found.row.status !== "exact" && surroundings(city, home.at).caution;
     if (found?.row) this.#chart.mark(this.#thresholds(choice, found.row));
     fill(
       "reading",
       element("h2", district ? city.nameOf(choice.id) : ({ outage: "Outage", point: "This spot" }[choice.scope] ?? choice.id)),
       judged.before,
-      caution,
+      around?.caution,
       found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
+      caution,
       around?.verdicts,
     );
     const more = found?.row && (district ? [...this.#gateways(choice.id), ...this.#unheardDevices(choice.id, found.row.kind)] : choice.scope === "sensor" && this.#evidence(found));

@@ -5,6 +5,7 @@ import { duration, element, facts, fill, link, listed, moment, percent, plural, 
 import { ruleAndPlace } from "./verdicts.js";
 
 const OUTAGES_SHOWN = 3, FIRST_SHOWN = 3, GATEWAYS_SHOWN = 20, VERDICTS_SHOWN = 6;
+const PEAK_SAMPLES = 5;
 export const LINKS = {
   unreachable: { words: "unreachable", advice: "Check its power and its uplink." },
   connected: { words: "hears nothing", advice: "It is connected, so check its sensors, their radio or their broker." },
@@ -25,9 +26,17 @@ function title({ gateways, devices, hubs_silent, end }) {
 
 const isBack = ({ gateways, devices }) => gateways.every(({ end }) => end) && !total(devices, "silent");
 
-/** The last moment at which most of it was still out. */
+/** As `peakS`, for devices. Their record does not say when each came back, so it asks how many were silent at a few times. */
+export async function devicesPeakS(outage, windowS, outageAt) {
+  const startS = seconds(outage.start), windows = (seconds(outage.end) - startS) / windowS;
+  const counts = Array.from({ length: PEAK_SAMPLES }, (_, i) => (i + 1) / PEAK_SAMPLES).flatMap((share) => [windows * share, windows ** share]);
+  const times = [...new Set(counts.map((each) => startS + Math.ceil(each) * windowS))];
+  const silent = await Promise.all(times.map(async (s) => [total((await outageAt(s))?.devices ?? [], "silent"), s]));
+  return silent.sort((a, b) => b[0] - a[0] || b[1] - a[1])[0][1];
+}
+
+/** The last moment at which most of its gateways were still out. */
 export function peakS(outage) {
-  if (outage.devices.length) return seconds(outage.end);
   const spells = outage.gateways.map(({ start, end }) => [seconds(start), Math.min(seconds(end ?? outage.end), seconds(outage.end))]);
   const out = (s) => spells.filter(([startS, endS]) => startS < s && s <= endS).length;
   return spells.map(([, endS]) => [out(endS), endS]).sort((a, b) => b[0] - a[0])[0][1];
@@ -59,10 +68,10 @@ export function showOutages(city) {
   );
 }
 
-/** An ended outage, for the list of the recent past. */
+/** An ended outage, for the list of the recent past. A link with no time finds the peak once it is followed. */
 export function pastOutage(outage) {
   const lasted = duration(seconds(outage.end) - seconds(outage.start));
-  return [link("outage", outage.id, null, title(outage), peakS(outage)), ` for ${lasted} `, element("span.quiet", shared(outage))];
+  return [link("outage", outage.id, null, title(outage), outage.devices.length ? null : peakS(outage)), ` for ${lasted} `, element("span.quiet", shared(outage))];
 }
 
 export function showOutage(city, outage) {

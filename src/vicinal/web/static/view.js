@@ -295,6 +295,6 @@ function legend(city, kind, mode, scale, tally) {
     tally.places && entry("place", tally.places, tally.places === 1 ? "place" : "places"),
     city.hasGateways && entry("silent", city.silentGateways.length, `silent gateway${city.silentGateways.length === 1 ? "" : "s"}`),
     shown < city.cells.length &&
-      element("span.quiet", shown ? "Counts are for this part of the map." : "Zoom in to see sensors."),
+      element("span.quiet", shown ? "Counts are for this part of the city." : "Zoom in to see sensors."),
   ];
 }
