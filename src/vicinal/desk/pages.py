@@ -126,7 +126,7 @@ async def _entry(desk: Desk, user: User, request: web.Request) -> web.Response:
     line = await asyncio.to_thread(desk.line, request.match_info["key"])
     typed = None
     if line.state == "refused" and isinstance(line.request, Rows) and len(rows := line.request.rows) == 1:
-        typed = rows[0].cells | {"action": rows[0].action, "reason": line.reason}
+        typed = {**rows[0].cells, "action": rows[0].action, "reason": line.reason}
     return _page("entry.html", user=user, line=line, typed=typed)
 
 
