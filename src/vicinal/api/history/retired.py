@@ -74,7 +74,7 @@ def _earliest(
     while configuration.edit:
         before = catalog.site.configurations[configuration.number - 2]
         if (
-            _may_differ(catalog.site, before, configuration, scope, name)
+            _may_differ(catalog.site, before, configuration, scope, name, rows is not None)
             and holds(catalog.index(cell, before.name), scope, name, rows) != has
         ):
             break
@@ -82,7 +82,9 @@ def _earliest(
     return configuration
 
 
-def _may_differ(chain: Chain, old: Configuration, new: Configuration, scope: str, name: str) -> bool:
+def _may_differ(
+    chain: Chain, old: Configuration, new: Configuration, scope: str, name: str, by_kind: bool
+) -> bool:
     """Whether an edit may have added or retired it. Asking the two indexes would lay the cell out twice."""
     if scope == "place" or chain.shared_settings(old).kinds != chain.shared_settings(new).kinds:
         return scope != "place" or new.replaces("places", old)
@@ -90,5 +92,7 @@ def _may_differ(chain: Chain, old: Configuration, new: Configuration, scope: str
         return True
     if scope == "district":
         return bool(gateways) and any(name in each.sensors.district_sizes(gateways) for each in (old, new))
+    if by_kind:  # An edit names an id only if it adds a sensor of it, or retires its last.
+        return bool(gateways) and old.sensors.districts_of(name) != new.sensors.districts_of(name)
     parts = (new.parts[part] for part in ("city", "retired") if new.replaces(part, old))
     return any(not isinstance(each, EditedPart) or name.encode() in each.delta.data for each in parts)
