@@ -348,3 +348,30 @@ def test_when_the_log_fails_a_post_gets_503_only_if_sending_it_again_counts_it_o
         [503],
         [202 if is_saved else 503],
     ]
+
+
+def test_a_running_mean_that_has_waited_for_an_edit_is_refused_and_a_final_one_counts():
+    timing, traits = Timing(2, 2), Traits(20, MEAN_START).packed()
+    before, after = ([roster("a", names, ["pm25"], traits)] for names in (["d0"], ["d0", "d1", "d2"]))
+    world = World(lists_of(timing, (0, before)))
+    world.run(28)
+    world.publish("d1", time=START_S + 20, pm25=20)
+    world.run(12)
+    world.publish("d2", time=START_S + 20, pm25=80)
+    world.run(4)
+    for hub in world.hubs.values():
+        hub.core.follow(lists_of(timing, (0, before), (FIRST + 5, after)))
+    world.run(6)
+    assert (results(world, "d1"), results(world, "d2")) == ({}, {19: (80, True)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no tick shows when the broker got it")
+def test_a_running_mean_that_came_while_all_hubs_were_away_is_not_exact():
+    world = World(lists_of(Timing(20, 20), (0, listed_as(MEAN_START, 20))), hubs=1)
+    world.run(3)
+    world.hubs["h1"].kill()
+    world.publish("d0", time=START_S, pm25=20)
+    world.run(20)
+    world.hubs["h1"].start()
+    world.run(10)
+    assert results(world).get(0) != (20, True)

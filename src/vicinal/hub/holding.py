@@ -4,6 +4,7 @@ All that must be on disk before a message is acknowledged goes into the log's ne
 """
 
 import logging
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
@@ -19,7 +20,7 @@ from vicinal.hub.held import Sort, Undated, Unread, Unreads, decoded, encoded
 from vicinal.hub.log import NEEDS, POSTS, Entry
 from vicinal.hub.parsing import BROKE, Input, Outcome
 from vicinal.hub.readings import Block, Heard
-from vicinal.hub.ticks import TICK_MS
+from vicinal.hub.ticks import AGE_TICKS_MAX, TICK_MS
 
 ITEMS_MAX = 2_000_000
 """With more `Unread` items in the log, the oldest are exported, so that their index stays small."""
@@ -284,7 +285,10 @@ class Holding:
         outcome.ambiguous = list(compress(outcome.ambiguous, is_new[size:].tolist()))
         self.withhold((doubtful := given.at(is_doubtful)).timed(received_ms))
         item = item.at(places := list(range(len(item.topics))), doubtful)
-        timeless = self.file_dated(outcome, now)
+        # A mean that was running when the broker got it stays refused, however long it has waited here.
+        ticked_s = math.inf if item.tick is None else (item.tick + AGE_TICKS_MAX) * TICK_MS / 1000
+        came_s = min(ticked_s + self._filing.lists.timing.period_s, now.wall_s)
+        timeless = self.file_dated(outcome, now._replace(wall_s=came_s))
         if item.posted_ms:
             has_time = (times_ms := np.array(item.posted_ms))[timeless.message] > 0
             self.file(timeless.at(has_time).timed(times_ms), now)
