@@ -45,8 +45,15 @@ Ticks keep the released form unless they carry checksums, and those are sent onl
 With one broker both give the same stamps. With a cluster they may not, unless the old hub has seen two orders within a day and its name sorts last. It then leaves the dating to the new one.
 The old hub still misdates a stall, and does not know which settings are in force.
 
+## Checks
+
+`test_undated.py` puts each of eight faults at six steps around a close, on either hub, and runs seeded schedules with stalls, bursts and dropped packets.
+Each of eight mutants failed tests there or in `test_broker.py`: a stretch always on time, any or no reading taken for a match, no stamps apart, no regime, no watch on ids, no deadline, and cover without a hub's own ticks.
+In 150 schedules of up to 20 equal messages, 0.05 to 0.2 s apart, in two orders and under one fault, none counted twice. Of 1,512, five were named and the rest counted.
+
 ## Still wrong
 
+- A stall of all hubs' links that ends within 1 s of a close, as above.
 - A restamped copy across a close counts twice if twins are apart. [Both mends](hubs.md#a-copy-across-a-close) need the nodes to take a reading back.
 - With a cluster of brokers, `uncounted.csv` can list a reading that counted, and a steady sensor's late message can pass for its next.
 - A message that lies at the very tick of a change of settings, and that a cluster gives in two orders, has two meanings.

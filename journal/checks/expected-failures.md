@@ -69,6 +69,7 @@ Each row has a test of its case. Where the twin is "the same run", the test's in
 | `hub/test_twins.py::test_a_burst_at_a_twin_that_is_cut_off_lowers_no_results_periods`, with four periods | **Wrong answer** | A revision has two periods, where the version before had three |
 | `hub/test_summary.py::test_on_a_pole_gateway_too_such_a_reading_lowers_no_count` | **Wrong answer** | A third reading lowers two periods to one |
 | `hub/test_inputs.py::test_a_message_that_awaits_an_edit_outlives_both_disks_in_turn_or_a_hub_is_unsafe_to_stop`, with no ticks | **Loss** | The value of a new device or kind never counts |
+| `hub/test_broker.py::test_a_stall_that_ends_within_a_second_of_a_close_dates_no_message_in_the_earlier_window` | **Wrong answer** | A message counts up to 1 s early, in the window before its own |
 | `hub/test_agreement.py::test_no_hub_names_a_reordered_message_that_has_counted` | **A false alarm** | `uncounted.csv` lists a reading that counted, which counts twice if it is sent again |
 | `formats/test_release_points.py::test_a_points_first_view_keeps_its_bound` | A changed answer | In a window of ec1130d2's, the upper end is 99.6 µg/m³, where that release gives 73.2. The mean is the same |
 | `alerts/test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started` | Delay | The verdict is `undecided` for up to three windows |

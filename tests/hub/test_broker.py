@@ -184,6 +184,21 @@ def test_a_stalled_link_dates_no_message_in_an_earlier_window(hubs, stall_s):
     assert world.means().items() <= sent.items() and named == set(sent.values()) - set(world.means().values())
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it cannot be told from a hub that is briefly busy"
+)
+def test_a_stall_that_ends_within_a_second_of_a_close_dates_no_message_in_the_earlier_window():
+    world = world_of(hubs=1)
+    world.run(1.9)
+    world.hubs["h1"].is_stalled = True
+    world.run(0.6)
+    world.publish("d0", pm25=5)
+    world.run(0.1)
+    world.hubs["h1"].is_stalled = False
+    world.run(6)
+    assert ("d0", 1) not in world.means()
+
+
 def test_a_hub_takes_up_a_renewed_password(tmp_path):
     (path := tmp_path / "password").write_text("old")
     mqtt = MqttSettings(url="mqtt://hubs@127.0.0.1/air/#", format="json", password_file=str(path))

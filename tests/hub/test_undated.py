@@ -76,9 +76,10 @@ def test_a_twins_one_reading_stands_for_only_one_of_a_steady_sensors_messages():
     second = world.hubs["h2"]
     second.break_link()
     world.publish("d0", pm25=5)
-    second.session.add("air/d0", message("d0", pm25=5))
+    for _ in range(2):
+        second.session.add("air/d0", message("d0", pm25=5))
     world.run(8)
-    assert second.uncounted == [5] and list(world.means().values()) == [5]
+    assert second.uncounted == [5, 5] and list(world.means().values()) == [5]
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

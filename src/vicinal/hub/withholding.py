@@ -53,7 +53,7 @@ def never_counted(
         heard, (low, high) = Heard.joined(sought), map(np.concatenate, (lows, highs))
         filed = reporter.readings_in(_windows_of(low, high, 1000 * filing.lists.timing.window_s), heard.key)
         lost.append(heard.at(~_are_among(heard, low, high, np.concatenate(connections), filed)))
-    return Heard.joined(lost)
+    return Heard.joined(lost).set_apart()  # The file has each line once.
 
 
 def _times_of(heard: Heard, place: Whereabouts) -> tuple[Ints, Ints]:
