@@ -12,7 +12,7 @@
 | Blocks of messages that need a setting, and `State.is_shut_out`, `lists_number` and `moved` | Twins' format 2 | A twin of format 1 is sent no such block, and skips the fields |
 | A hub's `unread.jsonl` and `former-devices`, and the log's notes `sources`, `sure time` and `given up` | New | Written at any level |
 | A tick may end in checksums, and its publisher's name has `/2-` | Ticks' form 2 | Checksums are sent only while every twin that ticks has such a name. Other ticks are as in 0.4.0.dev3 |
-| `State.topics` and `State.regimes`, the log's note `regimes`, and `Unread.between` | Twins' format 2, and a new last field | Written at once. A twin of format 1 skips them, and reads by its own settings |
+| `State.topics` and `State.regimes`, the log's note `regimes`, `Unread.between` and `Undated.place` | Twins' format 2, and new last fields | Written at once. A twin of format 1 skips them, and reads by its own settings |
 | A tick's equal readings have stamps 1 ms apart | None: they are more readings in the same blocks | A twin of format 1 copies them, and judges them by its own rule |
 | A hub's log has [checksums and a second index](hub-log-checks.md), and its folder a file `site-ID` | Log format 2 | Converted at the hub's first start. 0.4.0.dev3 refuses it, and goes back with an empty folder |
 | `Block.term`, `State.format`, `clock_since` and `retracted`. `State.floor` is sent only to a twin that missed evicted blocks | Twins' format 2 | A twin of format 1 skips them. It still places means by its own list, and sends retracted readings again |

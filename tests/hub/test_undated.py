@@ -285,7 +285,7 @@ def run_faults(seed, at_once):
     return world, fleet.sent
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 227])
 def test_all_count_in_their_windows_while_one_hub_at_a_time_fails_or_its_broker_stalls_or_drops_packets(seed):
     world, sent = run_faults(seed, at_once=False)
     assert world.means() == sent and not world.losses()

@@ -29,10 +29,12 @@ class Undated(msgspec.Struct, array_like=True, tag="undated"):
     ms: bytes
     """Unix time, by the best guess."""
     values: bytes
+    place: tuple[int, int, int] | None = None
+    """The start, end and guess of their `Whereabouts`, once their stretch has proved adrift."""
 
     @classmethod
-    def of(cls, source: str, heard: Heard) -> "Undated":
-        return cls(source, heard.key.tobytes(), heard.ms.tobytes(), heard.value.tobytes())
+    def of(cls, source: str, heard: Heard, place: tuple[int, int, int] | None = None) -> "Undated":
+        return cls(source, heard.key.tobytes(), heard.ms.tobytes(), heard.value.tobytes(), place)
 
     def heard(self) -> Heard:
         keys, ms = np.frombuffer(self.keys, "<i8"), np.frombuffer(self.ms, "<i8")

@@ -29,7 +29,7 @@ from vicinal.hub.agreement import (
 from vicinal.hub.doubts import Doubt, Doubts
 from vicinal.hub.early import EarlyReadings
 from vicinal.hub.filing import Filing, Now
-from vicinal.hub.held import Undated, Unread
+from vicinal.hub.held import Undated, Unread, encoded
 from vicinal.hub.holding import Fate, Holding
 from vicinal.hub.log import Entry
 from vicinal.hub.parsing import Input
@@ -318,7 +318,11 @@ class Streams:
         doubt = Doubt(stream.input.name, start, stretch.end, now.awake_s, loss)
         for each in items:
             if isinstance(each.item, Heard):
-                doubt.held[each.number] = Whereabouts(earliest, stretch.end, each.guess_ms, each.connection)
+                place = earliest, stretch.end, each.guess_ms
+                doubt.held[each.number] = Whereabouts(*place, each.connection)
+                if each.guess_ms:  # A later run must look in the same place.
+                    item = Undated.of(doubt.source, each.item.timed(each.guess_ms), place)
+                    self.entry.held[each.number] = encoded(item)
             else:
                 self._holding.leave_undated(each.number, each.item, (earliest, stretch.end))
         if doubt.held or doubt.loss:

@@ -45,7 +45,7 @@ def never_counted(
             lost.append(item.heard())
             continue
         sought.append(heard := item.heard())
-        low, high = _times_of(heard, place)
+        low, high = _times_of(heard, Whereabouts(*item.place) if item.place and not place.guess_ms else place)
         lows.append(filing.times_to_file(heard._replace(ms=low)))
         highs.append(np.maximum(filing.times_to_file(heard._replace(ms=high)), lows[-1]))
         connections.append(np.full(len(low), place.connection or -number))
