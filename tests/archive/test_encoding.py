@@ -1,3 +1,5 @@
+import sys
+
 import numpy as np
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -6,6 +8,7 @@ from hypothesis import strategies as st
 from tests.archive.past import Past, value_at
 from vicinal.archive import span as spans
 from vicinal.archive.tables import floats, windows
+from vicinal.archive.tables.parquet import own_reader
 from vicinal.core.errors import InputError
 from vicinal.core.timing import SPAN
 from vicinal.results.block import SENSOR_COLUMNS
@@ -56,3 +59,9 @@ def test_a_mistake_in_the_settings_is_named(tmp_path, lines, complaint):
     (tmp_path / "site.toml").write_text(NODE + lines)
     with pytest.raises(InputError, match=complaint):
         read_settings(tmp_path)
+
+
+def test_a_reader_for_arrows_threads_holds_none_of_pythons_memory():
+    data = bytes(range(200))
+    references, reader = sys.getrefcount(data), own_reader(data)
+    assert sys.getrefcount(data) == references and reader.read() == data

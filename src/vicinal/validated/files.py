@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from vicinal.archive.store import Missing
+from vicinal.archive.tables.parquet import own_reader
 from vicinal.client.client import Client
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.timing import DAY_S, HOUR_S
@@ -137,7 +138,7 @@ class ValidatedFiles:
             if manifest.name_of(day_s, data) != file.name:
                 raise Damaged(f"{self._store.url}/{name} is damaged; delete it, and the desk makes it again")
             chosen = [(name, "in", list(values)) for name, values in self._choice._asdict().items() if values]
-            return pq.read_table(pa.BufferReader(data), filters=chosen or None)
+            return pq.read_table(own_reader(data), filters=chosen or None)
         return SCHEMA.empty_table()
 
 

@@ -20,6 +20,16 @@ TEXT = pa.dictionary(pa.int32(), pa.string())
 ZSTD_LEVEL = 3
 
 
+def own_reader(data: bytes) -> pa.BufferReader:
+    """Reads a copy in Arrow's memory, as `pq.read_table` needs.
+
+    Arrow's threads may free their source after the call has returned. One that frees Python's bytes while the
+    interpreter exits aborts the process.
+    """
+    (copy := pa.BufferOutputStream()).write(data)
+    return pa.BufferReader(copy.getvalue())
+
+
 class Encoded(NamedTuple):
     data: bytes
     ranges: list[Range]
