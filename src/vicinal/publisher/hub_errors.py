@@ -34,6 +34,8 @@ def set_hub_errors(received: Received, memory: Memory, part: Ints) -> Ints:
     reading_sd = np.sqrt(_scatter(received, memory, at)) * memory.unit(at, received.mean[at])
     reading_sd = np.maximum(CAUTION * reading_sd, first_steps(layout.kinds)[layout.city.kind[at]] / 2)
     sd = reading_sd * np.sqrt(missed / count)
+    # More readings than periods may be two values under one stamp, whose difference only the hub knows.
+    sd = np.where(received.extra[at] > 0, np.maximum(sd, received.sd[at]), sd)
 
     pair, pairs = indices.sensor_pair[at], indices.pairs
     common = COMMON_SHARE * sums(pair, missed * np.nan_to_num(received.mean[at] - memory.value[at]), pairs)
