@@ -358,3 +358,28 @@ def test_the_search_for_rows_that_spoil_the_list_has_an_end(tmp_path, monkeypatc
     answers = apply_batch(Site.open(site.first), Batch(new_devices(30, "d0")), print).rows
     assert [each.detail for each in answers] == ["", "", "no room"] + [batches.UNEXAMINED] * 27
     assert len(tries) < 10
+
+
+def test_a_row_turns_a_mean_into_a_sample(editor, capsys):
+    editor.change("sensor_id,kind,reading_period_s,reading_type\ns1,pm25,3600,mean_end\n", capsys)
+    assert editor.rows()["s1", "pm25"]["reading_type"] == "mean_end"
+    editor.change("sensor_id,reading_type\ns1,Sample\n", capsys)
+    assert editor.rows()["s1", "pm25"]["reading_type"] in ("", "sample")
+
+
+@pytest.mark.parametrize("recut", [False, True])
+def test_a_row_that_retires_a_kind_or_a_device_can_be_repeated(editor, capsys, recut):
+    text = "sensor_id,action,kind\ns1,retire,temperature\ns2,retire,\n"
+    editor.change(text, capsys, recut=recut)
+    answers = editor.change(f"{text}s3,retire,noise\ntypo,retire,\n", capsys)
+    assert ["refused" in answers[row] for row in (2, 3, 4, 5)] == [False, False, True, True]
+
+
+@pytest.mark.parametrize("mark", ["NA", "NaN", "nan", "<NA>", ".", "#N/A", "#NULL!"])
+def test_a_mark_for_an_empty_cell_keeps_the_value(editor, capsys, mark):
+    before = editor.rows()
+    headings = "sensor_id,lat,action,kind,district_id,lon,gain,reading_period_s,street,role"
+    editor.change(f"{headings}\ns1,50.0012,{f'{mark},' * 7}roadside\n", capsys)
+    assert editor.rows() == before | {
+        key: before[key] | {"lat": "50.0012"} for key in before if key[0] == "s1"
+    }

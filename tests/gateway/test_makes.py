@@ -1,6 +1,7 @@
 """What real devices send: arrays of names and values, forms and query strings."""
 
 import json
+import re
 from datetime import UTC, datetime
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from tests.gateway.devices import ID, NOW
 from tests.gateway.parsing import parse, receiver_of, values_in
 from vicinal.core.errors import InputError
+from vicinal.gateway.inputs.documents import moment_in
 from vicinal.gateway.inputs.forms import payload_of, token_in
 from vicinal.gateway.inputs.makes import spell_out
 from vicinal.gateway.inputs.readings import Message
@@ -50,6 +52,53 @@ def test_a_makes_own_settings_win_as_for_a_device_with_two_thermometers(tmp_path
     assert values_in(parsed) == {"temperature": (21, 0)}
 
 
+def test_ignore_shuts_out_a_makes_field_and_its_time(tmp_path):
+    receiver = made(tmp_path / "a", "sensor.community", "temperature", ignore=["temperature"])
+    parsed = parse(receiver, airrohr(temperature=15, BME280_temperature=11), "")
+    assert values_in(parsed) == {"temperature": (11, 0)} and len(parsed.readings) == 1
+    receiver = made(tmp_path / "b", "ecowitt", "humidity", ignore=["dateutc"])
+    parsed = parse(receiver, {"PASSKEY": ID, "dateutc": STAMP, "humidity": "70"}, "")
+    assert values_in(parsed) == {"humidity": (70, 0)}
+
+
+@pytest.mark.parametrize(
+    ("fields", "temperature", "pm25"),
+    [
+        ({"pm25_co2": "pm25"}, 10, 8),
+        ({"pm25": {"unit": "µg/m³"}}, 10, 4),
+        ({"tempf": "temperature"}, 10, 4),
+        ({"tempf": {"offset": 18}}, 20, 4),
+        ({"tempf": {"kind": "temperature", "scale": 0.1}}, 5, 4),
+    ],
+)
+def test_one_more_field_leaves_the_makes_others(tmp_path, fields, temperature, pm25):
+    message = {"PASSKEY": ID, "dateutc": "now", "tempf": "50", "humidity": "70", "pm25_ch1": 4, "pm25_co2": 8}
+    found = values_in(parse(made(tmp_path, "ecowitt", fields=fields), message, ""))
+    expected = {"temperature": temperature, "humidity": 70, "pm25": pm25}
+    assert {kind: value for kind, (value, _) in found.items()} == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("stamp", "iso"),
+    [
+        ("2026-5-1 2:4:5", "2026-05-01T02:04:05"),
+        ("2026-5-1+2:04:05", "2026-05-01T02:04:05"),
+        ("2026/5/1 2:04", "2026-05-01T02:04:00"),
+        ("2026.05.01 02:04:05\n", "2026-05-01T02:04:05"),
+        ("2026/05/01T02:04:05z", "2026-05-01T02:04:05Z"),
+        ("2026-05-01 02:04:05.5 +0100 BST", "2026-05-01T02:04:05.5+01:00"),
+        ("2026-05-01T02:04:05+01:00[Europe/Dublin]", "2026-05-01T02:04:05+01:00"),
+        ("Fri, 01 May 2026 02:04:05 GMT", "2026-05-01T02:04:05Z"),
+        ("Fri May 01 2026 02:04:05 GMT+0100 (Irish Standard Time)", "2026-05-01T02:04:05+01:00"),
+        ("Fri May  1 02:04:05 2026", "2026-05-01T02:04:05"),
+        *((each, None) for each in ("01/05/2026 02:04", "2026.5.1", "2026-5-1 2:04 PM", "2026-13-1 2:04")),
+        *((each, None) for each in ("2026-5-1 2:04:05 IST", "2026-5-1 2:04:05 +0100 PM")),
+    ],
+)
+def test_times_as_firmware_writes_them(stamp, iso):
+    assert moment_in(stamp) == (iso and datetime.fromisoformat(iso))
+
+
 def test_a_named_value_keeps_the_unit_and_the_time_beside_it(tmp_path):
     receiver = receiver_of(tmp_path, values="data", fields={"t.value": "temperature"})
     entry = {"name": "t", "value": 68, "unit": "°F"}
@@ -70,7 +119,7 @@ def test_an_array_that_is_not_plainly_of_names_and_values_is_named(tmp_path, dat
     assert not parsed.readings and problem in parsed.lost[0]
 
 
-@pytest.mark.parametrize(("stamp", "age_s"), [(STAMP, 20), ("now", 0)])
+@pytest.mark.parametrize(("stamp", "age_s"), [(STAMP, 20), (re.sub(r"\b0(?=\d)", "", STAMP), 20), ("now", 0)])
 @pytest.mark.parametrize(
     ("make", "query", "body"),
     [

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pyarrow as pa
 
 from vicinal.archive.store import Folder
+from vicinal.core.quantities.kinds import DEFAULT_KINDS
 from vicinal.core.timing import DAY_S
 from vicinal.opendata import settings
 from vicinal.opendata.hours import SCHEMA
@@ -40,7 +41,7 @@ def publish(folder, rows, out, altered=lambda store: store, names=None):
     listed = pa.Table.from_pylist([{"id": "s", "kind": "pm25", "district": "d"}], SENSOR_COLUMNS)
     source = SimpleNamespace(
         listed=listed,
-        network=SimpleNamespace(district=pa.array(["d"])),
+        network=SimpleNamespace(district=pa.array(["d"]), kinds=DEFAULT_KINDS),
         site=SimpleNamespace(district_names=names or {}),
         label_column=lambda name: pa.array([name]),
     )

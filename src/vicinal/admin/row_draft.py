@@ -26,10 +26,13 @@ from vicinal.recording.stated import parse_traits
 from vicinal.recording.tables.times import parse_lone_time_s
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.hubs import has_hubs
+from vicinal.site.sensors import Sensors
 from vicinal.site.site import Site
 
 Key = tuple[str, int]
 """A sensor's id, and the code of its kind."""
+LISTS_SEARCHED = 16
+"""The newest lists, in which a retired kind is looked for. Each mistyped row costs a look in all of them."""
 ADD, CHANGE, RETIRE = "add", "change", "retire"
 _ACTIONS = {
     "": "",
@@ -127,6 +130,18 @@ class ListInForce:
             return [parse_kind(each, self.site.shared.kinds).code for each in kind_names(named)]
         return list(self.devices[row.cells.get("sensor_id", "")])
 
+    @cached_property
+    def _recent_lists(self) -> list[Sensors]:
+        by_list = {each.listed_in: each for each in self.site.configurations}
+        return [each.sensors for each in list(by_list.values())[-LISTS_SEARCHED:]]
+
+    def _was_retired(self, name: str, device: Device, codes: Iterable[int]) -> bool:
+        """Whether the id, and those of these kinds that it lacks, were once listed. So a row can be repeated."""
+        if not device and name in self.old.retired:
+            return True
+        once = {code for sensors in self._recent_lists for code in sensors.districts_of(name)}
+        return bool(once) and once.union(device).issuperset(codes)
+
     def changed_by(self, row: RowChange, device: Device, restated: set[tuple[int, float]]) -> Device:
         """The device after the row, given what all its rows are `calibrated_by`. Raises `InputError`."""
         name, action = row.cells.get("sensor_id", ""), _ACTIONS.get(row.action.lower())
@@ -139,7 +154,7 @@ class ListInForce:
         lacking = [kinds[code].name for code in codes if code not in device]
         unlisted = f"it is not listed{f' as {lacking[0]}' if lacking and device else ''}"
         if action == RETIRE:
-            if (lacking or not codes) and (device or name not in self.old.retired):
+            if (lacking or not codes) and not self._was_retired(name, device, codes):
                 raise InputError(unlisted)
             return {code: each for code, each in device.items() if code not in codes}
         if not codes or (lacking and action == CHANGE):

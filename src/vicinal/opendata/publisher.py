@@ -45,7 +45,7 @@ class Publisher:
         self._settings, self._simulated = settings, read_settings(folder).simulated
         self._site = hashlib.sha256((folder / paths.AUTHORITY).read_text().strip().encode()).hexdigest()[:32]
         self._lists, self._bands_file = package.lists(source, settings.labels), bands.file_of(folder)
-        table = bands.read(self._bands_file, settings.index)
+        table = bands.read(self._bands_file, settings.index, source.network.kinds)
         self._page = Page(settings, self._simulated, table, source.site.district_names)
 
     def publish(self, hours: Hours, store: ObjectStore, progress: Callable[[int, int], object]) -> Outcome:

@@ -50,28 +50,37 @@ def read_changes(path: Path, form: ListFormat) -> ChangesFile:
     columns = choose_columns(path, written, form, calibrated=True)
     has_action = ACTION in columns.unused
     wanted = [*columns.chosen, *columns.labels.values(), ACTION if has_action else None]
-    rows = dict(_picked(features, wanted) if is_geojson(path) else read_rows(path, wanted, mistakes, header))
+    read = _picked(features, wanted) if is_geojson(path) else read_rows(path, wanted, mistakes, header)
+    rows = {row: _blanked(cells) for row, cells in read}
     if not (rows or mistakes.by_row()):
         raise InputError(f"{path} has no changes under its headings")
     marks = decimal_marks(list(rows.items()))
     stated = {tuple(cells[len(ALL_COLUMNS) - 3 : len(ALL_COLUMNS)]) for cells in rows.values()}
-    if not any(CLEAR in each or each[2].lower() == "member" for each in stated):
+    if not any(_restores_default(*each) for each in stated):
         columns = columns.with_traits(TraitsParser(stated).is_used)
     changes = {}
     for row, cells in rows.items():
         own = zip(ALL_COLUMNS, columns.chosen, cells, strict=False)
-        given = {name: cell for name, chosen, cell in own if chosen and _is_given(name, cell)}
+        given = {name: cell for name, chosen, cell in own if chosen and cell}
         labels = dict(zip(columns.labels, cells[len(ALL_COLUMNS) : -1], strict=True))
         if unclear := next(filter(None, map(marks.problem, given, given.values())), None):
             mistakes.add(row, unclear)
         else:
-            changes[row] = RowChange(given, "" if cells[-1] in EMPTY else cells[-1], labels)
+            changes[row] = RowChange(given, cells[-1], labels)
     unused = [name for name in columns.unused if name != ACTION]
     return ChangesFile(changes, mistakes.by_row(), mistakes.unit, unused)
 
 
-def _is_given(column: str, cell: str) -> bool:
-    return bool(cell) and (cell not in EMPTY or column == "sensor_id")
+def _blanked(cells: list[str]) -> list[str]:
+    """Empties the cells that only mark an empty one. The first is the id, which may be any text."""
+    return [cells[0], *("" if cell in EMPTY else cell for cell in cells[1:])]
+
+
+def _restores_default(period: str, reading_type: str, role: str) -> bool:
+    """A whole list need not state these, but a change must."""
+    return (
+        CLEAR in (period, reading_type, role) or reading_type.lower() == "sample" or role.lower() == "member"
+    )
 
 
 def _picked(

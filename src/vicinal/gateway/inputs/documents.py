@@ -10,6 +10,7 @@ from vicinal.core.dates.iso_time import parse_iso
 from vicinal.core.errors import InputError
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.readings import number_in
+from vicinal.gateway.inputs.time_spellings import as_iso
 
 DEPTH_MAX = 32
 KEY_CHARACTERS_MAX = 200
@@ -23,8 +24,6 @@ USUAL_TIME = re.compile(
 DOT_NET_TIME = re.compile(r"/Date\((\d{13})([-+]\d{4})?\)/", re.ASCII)
 MODERN_S = 1e9, 4.2e9
 _NAME_KEYS = "value_type", "name", "type", "key", "variable", "parameter"
-_SLASHES = re.compile(r"^(\d{4})/(\d\d)/(\d\d)")
-_UTC = re.compile(r"(?<=\d)(z| ?UTC| ?GMT)$")
 
 
 def find(document: Any, path: str) -> tuple[Keys, Any] | None:
@@ -141,10 +140,10 @@ def time_in(stamp: Any) -> float | None:
 
 
 def moment_in(stamp: Any) -> datetime | None:
-    """Parses ISO 8601, with or without a zone, also with slashes in the date or a zone of `z` or `UTC`."""
+    """Parses ISO 8601, with or without a zone, and the forms that `as_iso` knows."""
     if isinstance(stamp, str):
         with suppress(ValueError, OverflowError):
             if USUAL_TIME.fullmatch(stamp):
                 return datetime.fromisoformat(stamp)
-            return parse_iso(_UTC.sub("Z", _SLASHES.sub(r"\1-\2-\3", stamp)))
+            return parse_iso(as_iso(stamp))
     return None

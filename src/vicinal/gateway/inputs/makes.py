@@ -41,5 +41,31 @@ MAKES: dict[str, dict[str, Any]] = {
 
 def spell_out(table: dict[str, Any]) -> None:
     """Turns an input's table that names a make into one for JSON. Its own settings win."""
-    if make := MAKES.get(str(table.get("format"))):
-        table.update(make | table | {"format": "json"})
+    if not (make := MAKES.get(str(table.get("format")))):
+        return
+    own, ignore = table.get("fields", {}), table.get("ignore", ())
+    if isinstance(own, dict) and isinstance(ignore, list | tuple):  # Other types are refused later.
+        ignored = {str(path).removeprefix(f"{make.get('values')}.") for path in ignore}
+        table["fields"] = _merged(
+            {path: each for path, each in make["fields"].items() if path not in ignored}, own
+        )
+        if make.get("time") in ignored:
+            make = {key: value for key, value in make.items() if key != "time"}
+    table.update(make | table | {"format": "json"})
+
+
+def _merged(usual: dict[str, dict[str, Any]], own: dict[str, Any]) -> dict[str, Any]:
+    """The make's fields with the operator's.
+
+    A field that is given a kind replaces the make's others of that kind, so that one of two probes can be
+    chosen. A field with no kind only amends the make's.
+    """
+    given = {path: {"kind": each} if isinstance(each, str) else each for path, each in own.items()}
+    chosen = [each.get("kind") for each in given.values() if isinstance(each, dict)]
+    merged = {path: each for path, each in usual.items() if each["kind"] not in chosen} | own
+    for path, each in given.items():
+        if isinstance(each, dict) and (base := usual.get(path)) and each.get("kind") in (None, base["kind"]):
+            if "kind" in each and each.keys() & {"scale", "offset"}:  # They give the kind's own unit.
+                base = {key: value for key, value in base.items() if key != "unit"}
+            merged[path] = base | each
+    return merged
