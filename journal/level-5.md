@@ -22,3 +22,4 @@
 | Snapshots have each sensor's scatter and times of arrival | New named fields, which 0.4.0.dev3 skips | They are written at once |
 | The desk's store has [its site's mark](desk-store.md), `log/site.json`, and `log/set-aside`. The site's folder and a desk's bundle have `desks/store`, and the clerk keeps copies in `desks/log` | New files, which 0.4.0.dev3 ignores | Written at any level |
 | The log's offers and changes have `removed_ids` | A new field beside the count, which 0.4.0.dev3 skips | Written at any level. An older one counts by its number |
+| Stamps of the validated files' and the open data's days, and the desk's `validated-at.json` | Edition 4; 1 | Written at any level. Each day is written again once, and earlier readers ignore the new object |

@@ -136,7 +136,7 @@ class ListInForce:
         return [each.sensors for each in list(by_list.values())[-LISTS_SEARCHED:]]
 
     def _was_retired(self, name: str, device: Device, codes: Iterable[int]) -> bool:
-        """Whether the id, and those of these kinds that it lacks, were once listed. So a row can be repeated."""
+        """Whether the id and these kinds were once listed, so that the row may be a repeat."""
         if not device and name in self.old.retired:
             return True
         once = {code for sensors in self._recent_lists for code in sensors.districts_of(name)}
