@@ -375,7 +375,7 @@ def test_a_row_that_retires_a_kind_or_a_device_can_be_repeated(editor, capsys, r
     assert ["refused" in answers[row] for row in (2, 3, 4, 5)] == [False, False, True, True]
 
 
-@pytest.mark.parametrize("mark", ["NA", "NaN", "nan", "<NA>", ".", "#N/A", "#NULL!"])
+@pytest.mark.parametrize("mark", ["NA", "NaN", "nan", "<NA>", ".", "#NULL!"])
 def test_a_mark_for_an_empty_cell_keeps_the_value(editor, capsys, mark):
     before = editor.rows()
     headings = "sensor_id,lat,action,kind,district_id,lon,gain,reading_period_s,street,role"

@@ -167,7 +167,7 @@ def test_one_record_of_a_time_does_not_date_a_pack_that_has_several(tmp_path):
         {"date": "2027-01-15", "hour": 7, "minute": 30},
         *(
             {"ts": clock(-1800, form)}
-            for form in ("%Y%m%d%H%M%S", "%d/%m/%Y %H:%M", "%a, %d %b %Y %H:%M:%S GMT")
+            for form in ("%Y%m%d%H%M%S", "%d/%m/%Y %H:%M", "%d-%b-%y %H:%M:%S GMT")
         ),
     ],
     ids=str,

@@ -16,6 +16,8 @@ from vicinal.recording.tables.table import Mistakes, column_name, read_header, r
 ACTION = "action"
 CLEAR = "-"
 """In a cell, it takes the value away."""
+EMPTY_MARKS = EMPTY | {"<NA>", "NaN", "nan", "NaT", ".", "#NULL!", "N/A", "n/a", "null", "\\N"}
+"""With those of pandas, SAS, Stata, SPSS and databases. `#N/A` is left out, as it marks a failed lookup."""
 
 
 class RowChange(msgspec.Struct, frozen=True):
@@ -73,7 +75,7 @@ def read_changes(path: Path, form: ListFormat) -> ChangesFile:
 
 def _blanked(cells: list[str]) -> list[str]:
     """Empties the cells that only mark an empty one. The first is the id, which may be any text."""
-    return [cells[0], *("" if cell in EMPTY else cell for cell in cells[1:])]
+    return [cells[0], *("" if cell in EMPTY_MARKS else cell for cell in cells[1:])]
 
 
 def _restores_default(period: str, reading_type: str, role: str) -> bool:

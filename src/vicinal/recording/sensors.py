@@ -58,23 +58,8 @@ _KIND_SEPARATOR = re.compile(r"[;|+/\n]|,(?!\d)")
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
 _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
-EMPTY = {
-    "NA",
-    "<NA>",
-    "NaN",
-    "nan",
-    "NaT",
-    ".",
-    "#NULL!",
-    "#N/A",
-    "N/A",
-    "n/a",
-    "NULL",
-    "null",
-    "\\N",
-    "<Null>",
-}
-"""An empty cell, as R, pandas, SAS, Stata, SPSS, spreadsheets, SQL and ArcGIS write it."""
+EMPTY = {"NA", "NULL", "<Null>"}
+"""An empty cell, as R, SQL and ArcGIS write it."""
 
 SensorRow = tuple[str, str, str, int, float, float]
 
