@@ -165,10 +165,7 @@ def test_one_record_of_a_time_does_not_date_a_pack_that_has_several(tmp_path):
         {"ts": [2027, 1, 15, 7, 30, 0]},
         {"ts": {"year": 2027, "mon": 1, "mday": 15, "hours": 7, "min": 30}},
         {"date": "2027-01-15", "hour": 7, "minute": 30},
-        *(
-            {"ts": clock(-1800, form)}
-            for form in ("%Y%m%d%H%M%S", "%d/%m/%Y %H:%M", "%d-%b-%y %H:%M:%S GMT")
-        ),
+        *({"ts": clock(-1800, form)} for form in ("%Y%m%d%H%M%S", "%d/%m/%Y %H:%M", "%d-%b-%y %H:%M:%S GMT")),
     ],
     ids=str,
 )

@@ -141,3 +141,9 @@ def test_a_retired_station_stops_nothing_and_only_retention_leaves_later_days_al
         (tmp_path / "stations.csv").write_text("sensor_id\ns9\ns99\n")
         with pytest.raises(InputError, match="s99"):
             hours()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes serve only today's labels")
+def test_a_retired_device_keeps_its_model_for_its_own_days(tmp_path):
+    with sites.changing(tmp_path / "site") as rig:
+        assert "s9" in Published(rig.client()).label("street")
