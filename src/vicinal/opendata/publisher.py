@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from vicinal.archive.store import ObjectStore
+from vicinal.archive.tables.parquet import own_reader
 from vicinal.opendata import bands, package
 from vicinal.opendata.hours import SCHEMA, Hours
 from vicinal.opendata.page import Page
@@ -119,5 +120,5 @@ def _last_hour(shelf: Shelf) -> pa.Table:
     days = shelf.whole_days()
     if not (data := days and shelf.get(day_file(days[-1], ".parquet"))):
         return SCHEMA.empty_table()
-    rows = pq.read_table(pa.BufferReader(data))
+    rows = pq.read_table(own_reader(data))
     return rows.filter(pc.field("window_start") == pc.max(rows["window_start"]))
