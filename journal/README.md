@@ -26,6 +26,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The central tier](central-tier.md)
 - [Our protocol against JetStream](jetstream.md)
 - [How long to wait for a report](grace.md)
+- [Hubs say when they have finished a window](hub-watermarks.md)
 - [Silent gateways, or a replica that is behind?](silent-or-behind.md)
 - [Revising a block when data comes late](late-data.md)
 - [A later reading revises an exact result](revising-exact-results.md)
@@ -152,6 +153,9 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Validated hours](validated-hours.md)
 - [Detail that was cut from the manual](manual), by page
 - [Where the time goes](where-the-time-goes.md)
+- [A country on one broker](one-broker.md)
+- [Nodes that are short of CPU](starved-nodes.md)
+- [What is left to do at the limits](limits-plan.md)
 - [Taking 20,000 reports in a second](ingest.md)
 - [Front ends: gateways' connections in many processes](front-ends.md)
 - [The link port under a crowd](link-port.md)

@@ -78,7 +78,7 @@ def main(
     starved: Annotated[int, typer.Option(help="For how many windows.")] = 7,
     loops: Annotated[int, typer.Option(help="Busy loops that share the one core.")] = 12,
     kill: Annotated[bool, typer.Option(help="Also kill a node halfway, until the cores are back.")] = False,
-    rivals: Annotated[int, typer.Option(help="Busy loops on each node's own core, to the end.")] = 0,
+    rivals: Annotated[int, typer.Option(help="Busy loops on each node's own core, until the drain.")] = 0,
     drain: Annotated[int, typer.Option(help="Windows that pass before the last answers are read.")] = 0,
 ) -> None:
     interrupt_on_termination()
@@ -96,6 +96,7 @@ def main(
         end_s = story.at_s(FIRST_STARVED + starved)
         for core in own.values():
             live.agenda.add(story.start_s, crowd, core, rivals, crowding)
+        live.agenda.add(story.end_s + 10, crowding.close)
         if loops:
             live.agenda.add(story.at_s(FIRST_STARVED) + 5, starve, live, own[first], loops, starving)
             live.agenda.add(end_s + 5, starving.close)
@@ -104,7 +105,6 @@ def main(
             live.agenda.add(story.at_s(FIRST_STARVED + starved // 2) + 3, live.kill_node, first)
             live.agenda.add(end_s + 6, live.restart_node, first)
         live.play()
-        crowding.close()
         ended = live.unasked_endings()
         live.kill_gateways(live.gateways)
         live.score()

@@ -1,5 +1,6 @@
 """The order in which a hub reports what it owes."""
 
+from tests.hub.world import world_of
 from vicinal.hub import agenda as agendas
 from vicinal.hub.agenda import Agenda, Task
 
@@ -84,3 +85,20 @@ def test_what_a_wiped_hub_copies_is_no_backlog_and_holds_up_no_late_reading():
     agenda.add([7], 10.0)
     assert agenda.next_task(10.0 + agendas.GATHER_S) == Task(7)
     assert not agenda.is_settled(100)
+
+
+def test_a_wiped_hub_takes_the_windows_that_its_twin_has_had_stored_for_copies(monkeypatch):
+    world, tasks = world_of(), []
+    first = world.window
+    for _ in range(6):
+        world.publish("d0", pm25=5, time=world.now_s)
+        world.run(2)
+    world.run(6)
+    (hub := world.hubs["h1"]).kill(wipe=True)
+    hub.start()
+    done = hub.core.agenda.done
+    monkeypatch.setattr(hub.core.agenda, "done", lambda task, *rest: (tasks.append(task), done(task, *rest)))
+    world.run(6)
+    assert [each for each in tasks if not each.is_live] == [
+        Task(first + at, is_copy=True) for at in reversed(range(6))
+    ]

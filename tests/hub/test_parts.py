@@ -51,13 +51,19 @@ def test_late_readings_complete_a_window_that_was_loaded_from_a_recording():
     check_exact([loaded, *world.nodes.bodies])
 
 
-def test_late_readings_complete_a_window_that_a_lone_hub_reported_before_it_lost_its_disk():
-    world = World(lists_of(TIMING, (0, [ROSTER])), hubs=1)
+TWINS = pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="twins' live reports have no parts"))
+
+
+@pytest.mark.parametrize("hubs", [1, TWINS])
+def test_late_readings_complete_a_window_that_was_reported_before_all_hubs_lost_their_disks(hubs):
+    world = World(lists_of(TIMING, (0, [ROSTER])), hubs=hubs)
     world.run(8)
     post(world, range(7))
     world.run(5)
-    world.hubs["h1"].kill(wipe=True)
-    world.hubs["h1"].start()
+    for hub in world.hubs.values():
+        hub.kill(wipe=True)
+    for hub in world.hubs.values():
+        hub.start()
     post(world, range(7, 10))
     world.run(5)
     check_exact(world.nodes.bodies)

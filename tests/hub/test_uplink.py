@@ -13,6 +13,7 @@ from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub.agenda import Agenda
 from vicinal.hub.filing import Now
 from vicinal.hub.uplink import HALO_S, Uplink
+from vicinal.replication.scheduling.hub_watermarks import HubWatermarks
 
 
 class Nodes:
@@ -66,6 +67,19 @@ def test_every_node_is_told_at_once_of_a_live_window_whose_reports_are_all_store
         uplink.pass_window(8)
         await asyncio.sleep(0.1)
         assert nodes.told["n1"] == Watermark(8, (7,))
+
+    play(story)
+
+
+def test_a_window_is_no_longer_finished_once_the_time_is_set_back_before_it():
+    async def story(nodes, uplink):
+        heard = HubWatermarks()
+        await uplink.deliver(job_of(7), is_live=True)
+        for passed, is_finished in (7, True), (FOREVER, True), (3, False):
+            uplink.pass_window(passed)
+            await asyncio.sleep(0.1)
+            heard.hear("h1", nodes.told["n1"])
+            assert heard.is_finished(7) == is_finished != heard.is_pending(7)
 
     play(story)
 

@@ -42,3 +42,10 @@ def test_a_block_stays_as_it_is_before_level_3_or_with_nothing_to_estimate(level
     publisher.configuration = CellConfiguration(layout, level=level)
     hasty = publisher.build(WINDOW, None, reports(layout, make_readings(layout), [0]), [], overloaded=True)
     assert publisher.estimated(hasty) == hasty
+
+
+@pytest.mark.xfail(strict=True, reason="a result that stays unknown keeps its first reason")
+def test_no_result_stays_overloaded_once_there_has_been_time_for_it():
+    publisher = make_publisher(layout := make_layout(), unknown_gateways=[0])
+    hasty = publisher.build(WINDOW, None, reports(layout, make_readings(layout), [0]), [], overloaded=True)
+    assert all(row["reason"] != "overloaded" for row in shown(layout, publisher.estimated(hasty)).values())

@@ -96,8 +96,10 @@ class Uplink:
         """Sets `Watermark.passed`, and tells the nodes that do not know the window to be finished."""
         for node in self._nodes.names:
             if window != (old := self._nodes.watermarks.get(node, Watermark())).passed:
-                self._nodes.watermarks[node] = Watermark(window, old.finished)
-                if window not in old.finished:
+                # If the time has been set back, the later windows will close again.
+                finished = tuple(each for each in old.finished if each <= window or window > old.passed)
+                self._nodes.watermarks[node] = Watermark(window, finished)
+                if window not in finished:
                     self._ask(node)
 
     def _finish_window(self, node: str, window: int) -> None:
