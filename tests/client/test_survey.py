@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from tests.admin.editing import decide
 from tests.api.rig import DARK, Protocol, Rig, W, small_city, until
 from tests.site.cities import vicinal
+from vicinal.client import display
 from vicinal.core.timing import time_text
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.schema.vitals import Diagnosis, LinkVitals, Vitals
@@ -184,3 +186,9 @@ def test_a_node_that_is_too_starved_to_give_its_status_is_named_by_its_peers(
         rig.stop("n3")
         said = " ".join(vicinal("status", rig.site.path, code=1).split())
         assert ("n3: its peers say that it is overloaded" in said) == (heard and lag_s > 0.1)
+
+
+def test_a_warning_names_its_nodes_unless_all_give_it():
+    given = {"n1": ["all", "renew its bundle"], "n2": ["all", "renew its bundle"], "n3": ["all"]}
+    nodes = [SimpleNamespace(status=SimpleNamespace(node=name, warnings=own)) for name, own in given.items()]
+    assert display._warnings(SimpleNamespace(nodes=nodes)) == ["all", "n1, n2: renew its bundle"]

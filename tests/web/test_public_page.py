@@ -114,6 +114,8 @@ def test_what_was_measured_is_shown_and_an_estimate_is_called_one(page, folder, 
         page.get_by_label("Sensor", exact=True).select_option("wide")
         expect(page.locator("#answer strong")).to_have_text(re.compile(r"Sensor wide: .*\(estimated\)"))
         expect(page.locator("#answer .dot.estimated")).to_be_visible()
+        for name in "The day's", "Terms":
+            assert (tmp_path / "open" / page.get_by_role("link", name=name).get_attribute("href")).is_file()
         page.goto(f"{url}?district=nowhere")
         expect(page.locator("#answer")).to_contain_text('There is no district "nowhere"')
 

@@ -69,8 +69,19 @@ def _troubles(survey: Survey) -> Iterator[RenderableType]:
     )
     if strains := [f"{node}: {each.text}" for node, each in harmless]:
         yield from _section("Disks, links and cores", strains)
-    if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
-        yield from _section("Warnings", list(warnings))
+    if warnings := _warnings(survey):
+        yield from _section("Warnings", warnings)
+
+
+def _warnings(survey: Survey) -> list[str]:
+    """Each once. Unless every node gives it, it names those that do."""
+    statuses, givers = [node.status for node in survey.nodes if node.status], dict[str, list[str]]()
+    for status in statuses:
+        for text in dict.fromkeys(status.warnings):
+            givers.setdefault(text, []).append(status.node)
+    return [
+        text if len(own) == len(survey.nodes) else f"{', '.join(own)}: {text}" for text, own in givers.items()
+    ]
 
 
 def _notices(survey: Survey) -> Iterator[RenderableType]:

@@ -12,8 +12,9 @@ import pyarrow.compute as pc
 import vicinal.web
 from vicinal.core.timing import HOUR_S
 from vicinal.opendata.bands import Bands
+from vicinal.opendata.package import LICENCE
 from vicinal.opendata.settings import PublishSettings
-from vicinal.opendata.shelf import PAGE
+from vicinal.opendata.shelf import PAGE, day_file
 from vicinal.report.page import TITLES
 from vicinal.site.files import safe_name
 from vicinal.web.categories import floor_of
@@ -52,7 +53,10 @@ class Page:
         template = jinja2.Environment(autoescape=True, undefined=jinja2.StrictUndefined).from_string(
             (STATIC / "index.html").read_text("utf-8")
         )
-        given = {"settings": self._settings, "simulated": self._simulated}
+        given = {"settings": self._settings, "simulated": self._simulated, "licence_file": LICENCE}
+        given["day_file"] = (
+            day_file(int(hour["window_start"][0].as_py().timestamp()), ".csv") if hour else None
+        )
         return files | {"index.html": template.render(kinds=kinds, **given).encode()}
 
     def _data(self, rows: pa.Table, kind: str, unit: str) -> dict[str, object]:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -21,6 +22,11 @@ from vicinal.results.codec import decode
 from vicinal.schema.outages import Repair, VerdictKey
 from vicinal.site.plan import Configuration
 
+if TYPE_CHECKING:
+    from vicinal.outages.repairs import CellWindow
+
+BLOCKS_KEPT = 4
+"""By each worker, so that a cell's outages share the reading of its block."""
 RANKED_MAX = 20_000
 """An outage of more gateways gets no order, since merely reading their cells' blocks would take too long."""
 
@@ -89,17 +95,22 @@ class Ranker:
         return []
 
 
+@lru_cache(BLOCKS_KEPT)
+def _cell_window(catalog: Catalog, cell: str, stored: Stored) -> "CellWindow":
+    from vicinal.outages.repairs import CellWindow
+
+    block = decode(stored.summary, stored.detail)
+    return CellWindow(catalog.index(cell, block.summary.configuration).layout, block)
+
+
 def order_in(catalog: Catalog, stored: Sequence[tuple[str, Stored]], gateways: Sequence[str]) -> list[Repair]:
     """Ranks by one block of each cell, be it real or supposed.
 
     It runs in a worker, so that the read process need not load the estimator.
     """
-    from vicinal.outages.repairs import CellWindow, order_of_repair
+    from vicinal.outages.repairs import order_of_repair
 
-    cells = []
-    for cell, each in stored:
-        block = decode(each.summary, each.detail)
-        cells.append(CellWindow(catalog.index(cell, block.summary.configuration).layout, block))
+    cells = [_cell_window(catalog, cell, each) for cell, each in stored]
     return [
         Repair(name, round(gain, 4), [VerdictKey(*key) for key in settles])
         for name, gain, settles in order_of_repair(cells, gateways)
