@@ -75,6 +75,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [The link to the broker](broker-link.md)
 - [Undated messages: proof in place of guesses](undated-messages.md)
 - [A hub drops nothing that it has confirmed, and no input stops it](hub-holding.md)
+- [A hub's log checks all that it returns](hub-log-checks.md)
 - [Files are counted, or refused by name](reading-files.md)
 - [`import` searches a whole file for hints](import-hints.md)
 - [A site from an asset register](onboarding.md)
