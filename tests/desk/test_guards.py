@@ -4,6 +4,7 @@ import shutil
 import threading
 import time
 import uuid
+from contextlib import suppress
 
 import pytest
 
@@ -19,7 +20,7 @@ from vicinal.core.timing import DAY_S, HOUR_S
 from vicinal.desk.requests import Amend, Mute
 from vicinal.logbook.book import name_of
 from vicinal.recording.row_changes import RowChange
-from vicinal.schema.errors import Forbidden
+from vicinal.schema.errors import Forbidden, NotPublished
 from vicinal.site import locks, paths
 
 pytestmark = pytest.mark.live
@@ -151,6 +152,11 @@ def test_a_retired_kinds_hours_can_be_amended_and_restored(office):
     other = {"sensor_id": sensor, "kind": "humidity" if kind != "humidity" else "pm25"}
     [line] = office.finish(office.edit(other, {"sensor_id": sensor, "kind": kind, "action": "retire"}))
     assert line.state == "applied"
-    until(lambda: kind not in office.desk.client.sensor(sensor)["kind"].to_pylist())
+
+    def is_retired():
+        with suppress(NotPublished):
+            return kind not in office.desk.client.sensor(sensor)["kind"].to_pylist()
+
+    until(is_retired)
     later = {"after": void, "undo": Amend("undo", key="before", reason="r")}
     assert [office.desk.submit(FIELD, *each).state for each in later.items()] == ["applied"] * 2

@@ -29,7 +29,7 @@ def test_its_log_and_amendments_stand_and_its_waiting_request_is_applied(tmp_pat
 
         def ask(path, body=None, key=None):
             with suppress(OSError):
-                token, method = provider.token(exp=site.now_s() + 600), "POST" if body else "GET"
+                token, method = provider.token(), "POST" if body else "GET"
                 return call(f"http://127.0.0.1:{port}{path}", token, method, body, key)[1]
 
         def outcome(key):
