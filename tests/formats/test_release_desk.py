@@ -46,8 +46,9 @@ def test_its_log_and_amendments_stand_and_its_waiting_request_is_applied(tmp_pat
 
         start("clerk", *site.command("clerk"))
         assert outcome("waiting") == "applied"
-        ask("/v1/mutes", {"sensor_id": "s10", "hours": 1, "reason": "r"}, "third")
-        assert outcome("third") == "needs_operator"  # The release has removed the two that 59 devices allow.
+        for sensor in "s10", "s11":  # Sixty devices allow three, and the release has removed two.
+            ask("/v1/mutes", {"sensor_id": sensor, "hours": 1, "reason": "r"}, sensor)
+        assert [outcome("s10"), outcome("s11")] == ["applied", "needs_operator"]
 
         shutil.rmtree(tmp_path / "store" / "validated")
         site.stop("desk")
