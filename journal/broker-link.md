@@ -22,6 +22,8 @@ Both clients go by `gateway/inputs/packet_ids.py`.
 | Close, then connect again | No. A broker allows an absent client less, and could drop new messages in between |
 | **Connect again while the old socket is open** | The broker may not have read the last acknowledgements, so repeats are told by id and a hash of the payload |
 
+Following the ids costs about 1 µs a message, on a busy machine. No whole benchmark was run.
+
 ## Ticks on their own connection
 
 A hub's ticks were confirmed behind up to 60,000 readings, so a hub that was behind stopped ticking. They now use the second client id, which only the scout had before.

@@ -49,6 +49,7 @@ The old hub still misdates a stall, and does not know which settings are in forc
 
 `test_undated.py` puts each of eight faults at six steps around a close, on either hub, and runs seeded schedules with stalls, bursts and dropped packets.
 Each of eight mutants failed tests there or in `test_broker.py`: a stretch always on time, any or no reading taken for a match, no stamps apart, no regime, no watch on ids, no deadline, and cover without a hub's own ticks.
+Of 200 fresh schedules with one fault at a time, two named a reading that had counted: the hub had crashed before it looked for it. So the log now keeps where such readings lay.
 In 150 schedules of up to 20 equal messages, 0.05 to 0.2 s apart, in two orders and under one fault, none counted twice. Of 1,512, five were named and the rest counted.
 
 ## Still wrong

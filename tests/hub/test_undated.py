@@ -259,7 +259,7 @@ def run_faults(seed, at_once):
             for each in world.hubs.values():
                 each.packets_per_step = chance.choice([5, 40])
             for turn in range(400):
-                world.publish("d1", noise=40 + turn / 100, time=world.now_s - 100 - turn)
+                world.publish("d1", noise=40, time=world.now_s - 100 - turn)
             fleet.run(5)
         elif fault == "stall":
             for is_stalled in True, False:
