@@ -14,7 +14,7 @@ from vicinal.core.errors import Damaged
 from vicinal.results.columns import Column, pack, rounded_up, unpack
 
 FORMAT = 1
-EDITION = 3
+EDITION = 2
 """Raise it when the tables' values change, so that compacted days are built again."""
 _ARRAYS = ("measured", "mean", "down", "up", "suspect")
 
