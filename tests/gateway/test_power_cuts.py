@@ -47,7 +47,7 @@ def test_a_token_that_is_made_up_is_synced_and_an_empty_one_is_refused(tmp_path,
 
 class Told(list):
     def tell(self, _, text):
-        self.append(text)
+        self.append("check the disk" in text)
 
 
 @pytest.mark.parametrize(("left", "blamed"), [(b"", False), (bytes(20), False), (b"x" * 20, True)])
@@ -55,9 +55,9 @@ def test_a_memos_blank_copy_blames_no_disk(tmp_path, left, blamed):
     memo = Memo(tmp_path / "memo", int, told := Told())
     memo.write(7)
     (tmp_path / "memo.copy").write_bytes(left)
-    assert (memo.read(), memo.lost, bool(told)) == (7, False, blamed)
+    assert (memo.read(), memo.lost, set(told)) == (7, False, {blamed})
     (tmp_path / "memo").write_bytes(left)
-    assert (memo.read(), memo.lost, bool(told)) == (None, True, blamed)
+    assert (memo.read(), memo.lost, set(told)) == (None, True, {blamed})
 
 
 def test_an_exported_list_and_exported_results_are_synced(tmp_path, synced):

@@ -38,7 +38,9 @@ class Memo(Generic[T]):
         for path in (self._plain, *self._copies, self._synced):
             try:
                 data = path.read_bytes()
-                if path in self._copies and not any(data):  # A power cut leaves an unsynced file blank.
+                if path in self._copies and not any(data):
+                    text = f"{path} is blank; a power cut does such damage on a sound disk too"
+                    self._notices.tell("blank memo", text)
                     self.lost = True
                     continue
                 values.append(
