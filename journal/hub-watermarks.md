@@ -34,14 +34,14 @@ Only the chosen one was built.
 `benchmarks/scale/one_broker_local.py`: 100,000 devices, two hubs with a third of a core each, and everything else on four cores of a busy machine. It has a cold start, two wiped hubs, two edits and a burst of late messages.
 No run lost a result or had a wrong one. The release failed in the same way as at full size, which has not been run again.
 
-| 24 windows of 15 cells | 0.4.0.dev3 | With watermarks |
+| 24 windows of 15 cells | 0.4.0.dev3 | With watermarks, two runs |
 |---|---|---|
-| Live sensors first published as not exact | 4,067,760, or 22%, in 8 windows | None |
-| Median and worst wait | 4.2 and 9.7 s | 4.3 and 10.4 s |
+| Live sensors first published as not exact | 4,067,760, or 22%, in 8 windows | None; none |
+| Median and worst wait | 4.2 and 9.7 s | 4.3 and 10.4 s; 5.1 and 11.3 s |
 | Proposals in a calm window | Not counted. About two for each cell at full size | One for each cell |
-| Results left `overloaded` | 132,336 | 23,712 |
+| Results left `overloaded` | 132,336 | 23,712; 71,136 |
 
-The waits are the hubs' own: a cell with no outage is chosen 0.1 to 0.9 s after its reports come.
+The second run shared its cores with a run of all tests. The waits are the hubs' own: a cell with no outage is chosen 0.1 to 0.9 s after its reports come.
 
 **Costs.** A cell with silent groups waits for the slowest cell's acknowledgement, for up to 2 s more than its own. When the last hub dies, windows wait for up to 8 s.
 A hub makes one more small call to each node in each window.

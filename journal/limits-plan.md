@@ -6,8 +6,8 @@ Time each change by itself, in turn with the commit before it, on idle cores. Ne
 | Target | Where it stands | Part |
 |---|---|---|
 | One broker: under 0.1% of live sensors first estimated | None, at 100,000 devices on one machine | 1 runs it at full size |
-| Its median and worst wait: 1.6 and 6 s | 4.3 and 10.4 s on one machine, nearly all in the hubs | 1, 2 |
-| No result stays `overloaded`; a hub needs 1.2 GB | 23,712 stay; memory was not measured again | 4; 2 |
+| Its median and worst wait: 1.6 and 6 s | 4.3 to 5.1 s and 10.4 to 11.3 s on one machine, nearly all in the hubs | 1, 2 |
+| No result stays `overloaded`; a hub needs 1.2 GB | 23,712 to 71,136 stay; memory was not measured again | 4; 2 |
 | 50,000 gateways through a kill, five times; 250,000 within 8 s | [No loss found, but the cliff is there](starved-nodes.md) | 3 |
 | 800 gateways at the CPU of 0.4.0.dev2; `many` under 0.01% estimated | Not touched | 3; 4 |
 | 10,000 alerts to a webhook in 15 s; reads within 1.5 s beside a CAP feed | Met in one run each: 11.4 s, and 0.6 s | 4 |
@@ -15,6 +15,16 @@ Time each change by itself, in turn with the commit before it, on idle cores. Ne
 ## 1. A hub's close
 
 Files: `hub/reporting.py`, `summary.py`, `parts.py`, `agenda.py`, `uplink.py`. Trials: `benchmarks/hubs.py`, then `benchmarks/scale/one_broker_local.py`.
+
+The sound hub's core-seconds a window, in one run of the local trial, where it has about 3.3 to 3.9. A live job's 0.5 took 1.2 to 5.2 s, since it shares the core and the interpreter with all the rest.
+
+| | Calm | Its twin returns | Edits | A burst of late messages |
+|---|---|---|---|---|
+| The event loop: messages and copies | 2.2 | 2.1 | 1.7 | 1.9 |
+| The live job | 0.51 | 0.57 | 0.42 | 0.45 |
+| Late jobs | 0 | 0.61 | 1.03 | 1.33 |
+| Merging and settling | 0.47 | 0.19 | 0.19 | 0.11 |
+| All | 3.3 | 3.6 | 3.9 | 3.9 |
 
 1. Sort and deduplicate an open window while it fills, so that the close only merges. `Reporter.merge` already packs loose blocks, and `job` sorts them all again.
 2. Make and send reports cell by cell, dark cells first. `Uplink._finish` already tells each node apart.
