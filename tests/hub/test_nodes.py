@@ -118,7 +118,7 @@ def test_a_hub_reports_for_all_groups_follows_edits_shows_in_status_and_can_be_s
             for each in json.loads(vicinal("status", tier.site.path, "--json", code=1))["hubs"]
         }
 
-    hub.post(dropped=["it hears no other hub"], backlog=7)
+    until(lambda: hub.post(dropped=["it hears no other hub"], backlog=7))
     shown = vicinal("status", tier.site.path, code=1)
     assert "h1: it hears no other hub" in shown and "h2: no node hears it" in shown
     assert hubs()["h1"]["news"]["backlog"] == 7 and hubs()["h2"]["silent_s"] is None
