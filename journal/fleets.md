@@ -28,6 +28,34 @@ Scores are interval scores at 0.95 over those of 8521ad25, in nine runs of the c
 
 A blocked sensor on an outage's rim is still trusted, if the next live one is within a source's width of as near. The district's room then comes from the hole's middle.
 
+## All together
+
+One round of the campaign from seed 51000000, cut to at most 100 gateways and 30 minutes, has 43 runs. Nine of them chose the options above.
+Over 8521ad25, the scores are 1.011 for sensors and 1.003 for districts. The worst run is `varied-scattered`, with 1.36 and 1.25 for PM2.5, from the rule for lone survivors.
+`national-tails-1000-20-51000002` has two scores that fall short, before and after, and no other run has any. CPU was the same, on busy cores. The board of alerts was not run.
+
+The worst of three fresh runs (`python -m benchmarks.accuracy.fleets --seed 52000000`) held as follows, at 0.5, 0.8, 0.95 and 0.99.
+
+| Story | Sensors | Districts |
+|---|---|---|
+| `alike` | 84% 97% 100% 100% | 98% 98% 100% 100% |
+| `low-gain` | 92% 98% 100% 100% | 92% 97% 98% 100% |
+| `high-gain` | 88% 96% 99% 100% | 95% 98% 100% 100% |
+| `falling-smoke` | 91% 98% 100% 100% | 94% 97% 98% 100% |
+| `sparse-gain` | 100% 100% 100% 100% | 100% 100% 100% 100% |
+| `noisy` | 55% 84% 97% 100% | 89% 95% 100% 100% |
+| `noisy-in-smoke` | 57% 84% 96% 100% | 98% 100% 100% 100% |
+| `noisy-slow` | 61% 90% 99% 100% | 100% 100% 100% 100% |
+| `noisy-thermometers` | 56% 85% 96% 100% | 83% 92% 97% 100% |
+| `noisy-microphones` | 53% 84% 96% 100% | 86% 95% 98% 100% |
+| `lost-in-clean-air` | 57% 85% 98% 100% | 96% 100% 100% 100% |
+| `lost-in-smoke` | 57% 84% 98% 100% | 96% 100% 100% 100% |
+| `most-lost` | 61% 88% 98% 100% | 100% 100% 100% 100% |
+| `late-around-a-fire` | 14% 55% 82% 93% | 100% 100% 100% 100% |
+| `blocked-survivor` | 78% 89% 97% 100% | 100% 100% 100% 100% |
+
+In `late-around-a-fire` only the sensors in the fire are still silent, and late data does not revise their bounds. That is a known issue.
+
 ## Levels
 
 From level 5: stalls, two levels, a district's last sensor, the errors of hubs' sensors, sensors whose readings may be on their way, places' verdicts, and holes' rooms.
