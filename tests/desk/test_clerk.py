@@ -174,7 +174,8 @@ def test_after_a_restore_of_every_node_the_clerk_waits_for_a_person(office):
         office.ahead_s += clerk.SURVEY_S
         assert refusals()
         time.sleep(0.5)
-    assert [status_of(f"{url}/readyz")[0] for url in tier.site.reader_urls()] == [503] * 3
+    for url in tier.site.reader_urls():  # A node that is still starting gives no answer, which is 0.
+        assert until(lambda url=url: status_of(f"{url}/readyz")[0]) == 503
     vicinal("apply", office.path)
     assert [line.state for line in office.finish(*keys, clerk=waiting)] == ["applied", "applied"]
     assert plain_rows(Site.open(older).newest.city)[office.own[1]] != office.rows[office.own[1]]
