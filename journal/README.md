@@ -20,6 +20,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Years with nobody watching](endurance.md)
 - [The last known exceptions](last-exceptions.md)
 - [Review of changed tests](test-review.md)
+- [Tests that fail by chance](flaky-tests.md)
 
 ## Replication
 
@@ -52,6 +53,7 @@ Start with [the central tier](central-tier.md) and [the estimator's model](estim
 - [Late windows and alerts in chaos](late-in-chaos.md)
 - [One cell's loss stays its own](lost-cells.md)
 - [Levels, and rolling restarts](levels.md)
+- [Level 5](level-5.md)
 - [The formats after 0.1.0](formats.md)
 - [Credentials: tokens, one allow-list, and certificates that never expire](credentials.md)
 - [Safe by default, and a failure exits 1](safe-defaults.md)
