@@ -1,13 +1,15 @@
 """How a hub takes posts, and when it turns them away."""
 
 import asyncio
+from concurrent.futures import Future
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
-from tests.hub.world import HTTP, START_S, inputs_of, message, world_of
+from tests.hub.world import HTTP, START_S, STEP_S, inputs_of, message, world_of
 from vicinal.core.errors import InputError
-from vicinal.gateway.inputs.settings import Inputs
+from vicinal.gateway.inputs.settings import Inputs, MqttSource
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub import admission, server, service
 from vicinal.hub.posting import Post
@@ -91,6 +93,42 @@ def test_a_post_that_has_waited_too_long_gets_429_and_does_not_count():
     assert answers == [429, 202] and world.means() == {("d1", 0): 5}
 
 
+class SlowWorker:
+    """A thread on the simulation's clock, which needs a second for each job."""
+
+    def __init__(self):
+        self.queue, self.running = [], None
+
+    def submit(self, parse, own):
+        self.queue.append((future := Future(), parse, own))
+        return future
+
+    def step(self, now_s):
+        if self.running and now_s >= self.running[0]:
+            (_, future, parse, own), self.running = self.running, None
+            future.set_result(parse(own))
+        while self.queue and not self.running:
+            if (job := self.queue.pop(0))[0].set_running_or_notify_cancel():
+                self.running = now_s + 1, *job
+
+
+def test_under_too_many_large_posts_the_worker_finishes_some_and_small_ones_wait_for_none():
+    world, worker, large, numbers = world_of(hubs=1), SlowWorker(), [], count()
+    hub = world.hubs["h1"]
+    hub.core._inputs[HTTP]._worker = worker
+    hub.core.follow(world.lists)
+    for _ in range(40):
+        for _ in range(3):
+            offer(hub, message("d1", pm25=5, time=START_S, note=f"{next(numbers)}" + "x" * 20_000), large)
+        offer(hub, BODY, small := [])
+        for _ in range(round(0.5 / STEP_S)):
+            worker.step(hub.awake_s)
+            world.run(STEP_S)
+        hub.core.admission.shed(hub.awake_s)
+        assert small == [202]
+    assert large.count(202) >= 17 and large.count(429) >= 60
+
+
 def service_of(hub, folder):
     own = service.Hub(SimpleNamespace(name="h1", timing=hub.world.timing), Inputs(), folder, "localhost")
     own.running, own._clock = SimpleNamespace(core=hub.core, now=lambda: hub.now), hub
@@ -108,6 +146,26 @@ def test_a_hub_whose_commit_hangs_is_not_ready_and_answers_503(tmp_path, monkeyp
     assert "disk has not finished a write" in own.unready() and answers == [503]
     hub.core.committed(entry, hub.disk.head, hub.now)
     assert not own.unready()
+
+
+@pytest.mark.parametrize(
+    ("file", "status"), [("[http]", 200), ("[mqtt]\nurl = 'mqtt://a/b'", 503), ("[", 503)]
+)
+def test_an_input_that_the_twin_lacks_needs_no_cover_once_it_has_left_inputs_toml(tmp_path, file, status):
+    world = world_of()
+    first, second = world.hubs.values()
+    first.kill()
+    first.inputs = Inputs(sources={"water": MqttSource(url="mqtt://broker/water/#", format="json")})
+    first.start()
+    world.run(8)
+
+    async def lacks_cover():
+        return second.core.lacks_cover(second.now)
+
+    own = service_of(second, tmp_path)
+    own._inputs, own._file.folder, own.running.lacks_cover = world.inputs, str(tmp_path), lacks_cover
+    (tmp_path / "inputs.toml").write_text(file)
+    assert asyncio.run(own.page(b"/safe-to-stop"))[0] == status
 
 
 def test_a_list_that_cannot_be_taken_up_is_named_and_tried_again(tmp_path, monkeypatch):

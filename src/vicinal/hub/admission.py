@@ -15,6 +15,11 @@ So devices that send their stored readings all at once keep no live ones out.
 """
 WAIT_S_MAX = 6.0
 """A post that has not been read after this long is refused, since its sender will soon give up."""
+PARSING_S_MAX = 20.0
+"""The same for each input's first large post, which is being parsed.
+
+Under overload, each is nearly `WAIT_S_MAX` old when its turn comes, so by that limit none would be finished.
+"""
 TOO_MANY = "too many posts wait; send this again later"
 
 
@@ -39,11 +44,14 @@ class Admission:
         self._posting.waiting.append(post)
 
     def shed(self, awake_s: float) -> None:
-        waiting, oldest_s = self._posting.waiting, awake_s - WAIT_S_MAX
-        self._posting.waiting = [post for post in waiting if post.queued_s >= oldest_s]
+        waiting, self._posting.waiting = self._posting.waiting, []
+        first_large = {post.source: post for post in reversed(waiting) if post.is_large}
         for post in waiting:
-            if post.queued_s < oldest_s:
+            limit_s = PARSING_S_MAX if post is first_large.get(post.source) else WAIT_S_MAX
+            if post.queued_s < awake_s - limit_s:
                 self._refuse(post)
+            else:
+                self._posting.waiting.append(post)
 
     def _refuse(self, post: Post) -> None:
         self._tally.counts["held_back"] += 1

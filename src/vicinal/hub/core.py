@@ -122,6 +122,8 @@ class HubCore:
         """As of the last commit."""
         self.unfit = ""
         """Why it could not work alone, as far as its owner knows."""
+        self.removed_inputs: set[str] = set()
+        """Its MQTT inputs that have left inputs.toml since it started."""
         self._frames: list[tuple[str, Frame]] = []
         self._sealed: tuple[list[tuple[str, Frame]], State] = [], self.state
         self._marks = deque([_Mark(-math.inf, log.head, {})])
@@ -310,13 +312,20 @@ class HubCore:
                 reasons.append(
                     f"{name} lacks topics of {', '.join(unshared)}; restart it with this inputs.toml"
                 )
-            elif not (only_copies or all(twin.has_dated_since(*e) for e in self._marks[0].judged.items())):
+            elif not (only_copies or self._has_dated(twin, self._marks[0].judged)):
                 reasons.append(f"{name} has not heard all of the broker's latest messages")
-            elif not (only_copies or all(twin.has_dated_since(*e) for e in self._held_since().items())):
+            elif not (only_copies or self._has_dated(twin, self._held_since())):
                 reasons.append(f"{name} may lack messages that wait here for a node to confirm the list")
             else:
                 return ""
         return "; ".join(reasons) or "the site has no other hub"
+
+    def _has_dated(self, twin: Twin, ticks: dict[str, int]) -> bool:
+        """An input that the twin lacks needs no cover if this hub's next start will lack it too."""
+        return all(
+            twin.has_dated_since(name, tick) or (name in self.removed_inputs and twin.lacks_input(name))
+            for name, tick in ticks.items()
+        )
 
     def _held_since(self) -> dict[str, int]:
         """`_Mark.judged`, but no later than any held message that the twins have not been sent."""

@@ -20,11 +20,15 @@ class LargeMessages:
     def take(self, message: Message, later: Iterable[Message]) -> tuple[Message, Future[Parsed]] | None:
         """None until it has been parsed. Then it comes with the time at which it was first brought."""
         ahead = (each for each in later if len(each.payload) > LARGE_BYTES)
-        for each in message, *islice(ahead, AHEAD):
-            if (key := (each.topic, each.payload)) not in self._begun:
+        wanted = {(each.topic, each.payload): each for each in (message, *islice(ahead, AHEAD))}
+        for key in self._begun.keys() - wanted.keys():
+            if self._begun[key][1].cancel():  # Its post was refused, and must not delay those that wait.
+                del self._begun[key]
+        for key, each in wanted.items():
+            if key not in self._begun:
                 self._begun[key] = each, self._worker.submit(self._parse, each)
         key = message.topic, message.payload
         found = self._begun.pop(key) if self._begun[key][1].done() else None
         while len(self._begun) > KEPT:  # Those of posts that have been refused are never taken.
-            self._begun.pop(next(iter(self._begun)))[1].cancel()
+            del self._begun[next(iter(self._begun))]
         return found

@@ -1,7 +1,7 @@
 """Takes devices' posts, and answers each once its readings are on two disks. Decisions only."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -12,6 +12,7 @@ from vicinal.hub.claims import Claims
 from vicinal.hub.filing import Filing, Now
 from vicinal.hub.held import Unread
 from vicinal.hub.holding import Holding, undated_among
+from vicinal.hub.large_messages import LARGE_BYTES
 from vicinal.hub.log import Cursor
 from vicinal.hub.parsing import Input, Outcome
 from vicinal.hub.readings import Heard
@@ -45,6 +46,11 @@ class Post:
     witnessed_ms: int = 0
     """The time that most nodes have for its key, if they were asked."""
 
+    @property
+    def is_large(self) -> bool:
+        """Whether it may have to wait for the thread of `LargeMessages`."""
+        return len(self.payload) > LARGE_BYTES
+
 
 @dataclass
 class _Round:
@@ -76,10 +82,13 @@ class Posting:
         """Those whose proposals some twin lacks, until `hear_witnesses`."""
 
     def take(self, now: Now, most: int) -> None:
-        """Those for which the parser has no time stay first in the queue."""
+        """Those for which the parser has no time stay first in the queue. Small ones pass large ones."""
         posts, self.waiting, left = self.waiting[:most], self.waiting[most:], list[Post]()
-        for name in {post.source for post in posts}:
-            source, own = self._inputs[name], [post for post in posts if post.source == name]
+        queues = defaultdict[tuple[bool, str], list[Post]](list)
+        for post in posts:
+            queues[post.is_large, post.source].append(post)
+        for (_, name), own in sorted(queues.items()):
+            source = self._inputs[name]
             outcome = source.read([""] * len(own), [post.payload for post in own], now.wall_s)
             left += own[outcome.count :]
             if outcome.count:

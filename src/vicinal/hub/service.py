@@ -21,14 +21,14 @@ from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.core.reports.report import Batch
 from vicinal.core.sensors.hub_list import BEAT_S
 from vicinal.gateway.folder import locked
-from vicinal.gateway.inputs.settings import Inputs, read_inputs
+from vicinal.gateway.inputs.settings import Inputs, MqttSettings, read_inputs
 from vicinal.gateway.losses import Saved, sendable
 from vicinal.gateway.memo import Memo
 from vicinal.gateway.notices import Notices, Tally
 from vicinal.hub import folder
 from vicinal.hub import log as logs
 from vicinal.hub.clock import HubClock
-from vicinal.hub.core import HubCore, Identity
+from vicinal.hub.core import HubCore, Identity, heading
 from vicinal.hub.lists import Lists, device_key
 from vicinal.hub.metrics import metrics_text
 from vicinal.hub.nodes import Nodes
@@ -277,8 +277,19 @@ class Hub:
             return HTTPStatus.OK, metrics_text(self.tally, self.running, self._status)
         trouble = self.unready() if path == b"/readyz" else ""
         if path == b"/safe-to-stop":
+            removed = await asyncio.to_thread(self._removed_inputs)
+            if self.running:
+                self.running.core.removed_inputs = removed
             trouble = await self.running.lacks_cover() if self.running else self._closed
         return (HTTPStatus.SERVICE_UNAVAILABLE, f"{trouble}\n") if trouble else (HTTPStatus.OK, "ok\n")
+
+    def _removed_inputs(self) -> set[str]:
+        """The MQTT inputs that it runs with, and that inputs.toml no longer has."""
+        try:
+            kept = read_inputs(Path(self._file.folder)).of(paths.HUBS).all_of(MqttSettings)
+        except (InputError, OSError):
+            return set()
+        return {heading("mqtt", each) for each in self._inputs.all_of(MqttSettings) if each not in kept}
 
     def _troubles(self) -> list[str]:
         """What makes the site unhealthy for as long as it lasts."""

@@ -240,6 +240,9 @@ class Twin:
         digest = state.inputs.get(self.names.get(source, source), own.digest)
         return digest == own.digest and self.has_topic(source, own.topic)
 
+    def lacks_input(self, source: str) -> bool:
+        return bool(self.frame and self.names.get(source, source) not in self.frame.state.inputs)
+
     def has_dated_since(self, source: str, tick: int) -> bool:
         spans = self.frame.state.spans.get(self.names.get(source, source)) if self.frame else None
         return bool(spans and spans[-1][0] <= tick <= spans[-1][1])
