@@ -23,6 +23,19 @@ pytestmark = pytest.mark.live
 TIMING = Timing(2, 2)
 
 
+def add_sensors(folder, path):
+    """Returns the edit's first window. While nodes start, `apply` describes an edit and then refuses it."""
+    said, before = [], Site.open(folder).newest.number
+
+    def is_made():
+        said.append(vicinal("apply", folder, "--sensors", path, code=None))
+        return Site.open(folder).newest.number > before
+
+    until(is_made)
+    assert any("Sensors added" in each for each in said)
+    return Site.open(folder).newest.first_window
+
+
 def test_a_hub_starts_with_no_devices_and_takes_them_only_from_the_edit_on(tmp_path):
     with Network(folder := tmp_path / "site", country(4, 1, poles=4), 0, TIMING, hubs=0) as net:
         net.tier.start()
@@ -42,8 +55,7 @@ def test_a_hub_starts_with_no_devices_and_takes_them_only_from_the_edit_on(tmp_p
         assert status == 422 and "gateway" in text
         moved = [(row[0], "", *row[2:]) if row[0] == "dev3" else row for row in country(4, 1, poles=4)]
         edited = write_list(tmp_path / "list.csv", [*moved, ("new", "", *moved[-1][2:])])
-        until(lambda: "Sensors added" in vicinal("apply", folder, "--sensors", edited, code=None))
-        first = Site.open(folder).newest.first_window
+        first = add_sensors(folder, edited)
         until(lambda: TIMING.window_at(time.time()) >= first and post("new", first)[0] == 202)
         assert post("dev3", first)[0] == 202
         assert post("dev3", first - 1)[0] == post("new", first - 1)[0] == 422
@@ -65,8 +77,7 @@ def test_a_hub_that_restarts_with_no_node_in_reach_turns_no_new_device_away_for_
         vicinal("bundle", folder, "--hub", "h1", "--out", old / "h1")
         added = [(name, *rows[-1][1:]) for name in ("posts", "publishes")]
         edited = write_list(tmp_path / "list.csv", [*rows, *added])
-        until(lambda: "Sensors added" in vicinal("apply", folder, "--sensors", edited, code=None))
-        first = Site.open(folder).newest.first_window
+        first = add_sensors(folder, edited)
         until(lambda: TIMING.window_at(time.time()) > first)
         net.tier.kill()
         data = paths.hub_data(folder, "h1")
