@@ -6,7 +6,7 @@ A model tester read the fixes in [hub-holding.md](../hub-holding.md), and ran th
 
 - [Large posts starved each other, and kept live ones out](../bugs/large-posts-starve-on-a-hub.md). The fix for posted backlogs had caused it. Fixed.
 - [No hub was safe to stop once a source was removed](../bugs/no-hub-is-safe-once-a-source-is-removed.md). It was known, and still open. Fixed.
-- Two tests of adoption took a refused `apply` for a made edit, and one failed by chance once. They now wait for the edit. A third test now waits for all nodes before its `apply`.
+- Two tests of adoption took a refused `apply` for a made edit, and one failed by chance once. They now repeat it until it succeeds, as does a third test that could have met the same refusal.
 
 ## What held
 

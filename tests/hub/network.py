@@ -20,12 +20,13 @@ import mqtt5
 import numpy as np
 
 from tests.node.tier import Tier, until
-from tests.site.cities import city_of
+from tests.site.cities import city_of, vicinal
 from vicinal.client import Client
 from vicinal.core.sensors.grouping import grouped
 from vicinal.hub.packets import Version3
 from vicinal.site import paths
 from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.site.site import Site
 
 TOKEN = "a-token-for-the-tests"
 WITH_CLOCK = (
@@ -95,6 +96,19 @@ class Network:
 
     def await_twins(self):
         until(lambda: all(self.ask(name, "/safe-to-stop")[0] == 200 for name in self.urls))
+
+    def apply_list(self, path, expected=""):
+        """Returns the edit's first window. While nodes start, `apply` describes an edit and refuses it."""
+        said, before = [], Site.open(self.site.path).newest.number
+
+        def succeeds():
+            said.append(vicinal("apply", self.site.path, "--sensors", path, code=None))
+            return "vicinal: " not in said[-1]
+
+        until(succeeds)
+        newest = Site.open(self.site.path).newest
+        assert newest.number == before + 1 and any(expected in each for each in said), said
+        return newest.first_window
 
     def exact(self, windows):
         """By device and window, the exact PM2.5."""

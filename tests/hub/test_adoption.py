@@ -17,23 +17,9 @@ from vicinal.core.timing import Timing
 from vicinal.hub.packets import Version3
 from vicinal.site import paths
 from vicinal.site.provisioning.port_allocation import loopback_addresses
-from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
 TIMING = Timing(2, 2)
-
-
-def add_sensors(folder, path):
-    """Returns the edit's first window. While nodes start, `apply` describes an edit and then refuses it."""
-    said, before = [], Site.open(folder).newest.number
-
-    def is_made():
-        said.append(vicinal("apply", folder, "--sensors", path, code=None))
-        return Site.open(folder).newest.number > before
-
-    until(is_made)
-    assert any("Sensors added" in each for each in said)
-    return Site.open(folder).newest.first_window
 
 
 def test_a_hub_starts_with_no_devices_and_takes_them_only_from_the_edit_on(tmp_path):
@@ -55,7 +41,7 @@ def test_a_hub_starts_with_no_devices_and_takes_them_only_from_the_edit_on(tmp_p
         assert status == 422 and "gateway" in text
         moved = [(row[0], "", *row[2:]) if row[0] == "dev3" else row for row in country(4, 1, poles=4)]
         edited = write_list(tmp_path / "list.csv", [*moved, ("new", "", *moved[-1][2:])])
-        first = add_sensors(folder, edited)
+        first = net.apply_list(edited, "Sensors added")
         until(lambda: TIMING.window_at(time.time()) >= first and post("new", first)[0] == 202)
         assert post("dev3", first)[0] == 202
         assert post("dev3", first - 1)[0] == post("new", first - 1)[0] == 422
@@ -77,7 +63,7 @@ def test_a_hub_that_restarts_with_no_node_in_reach_turns_no_new_device_away_for_
         vicinal("bundle", folder, "--hub", "h1", "--out", old / "h1")
         added = [(name, *rows[-1][1:]) for name in ("posts", "publishes")]
         edited = write_list(tmp_path / "list.csv", [*rows, *added])
-        first = add_sensors(folder, edited)
+        first = net.apply_list(edited, "Sensors added")
         until(lambda: TIMING.window_at(time.time()) > first)
         net.tier.kill()
         data = paths.hub_data(folder, "h1")

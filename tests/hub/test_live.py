@@ -95,12 +95,10 @@ def test_hubs_that_have_missed_an_edit_count_the_kind_that_it_added_though_one_l
         net.tier.start()
         net.start()
         net.await_twins()
-        # Hubs need only one node, but `apply` refuses until all have started.
-        until(lambda: "The site is healthy" in vicinal("status", net.site.path, code=None))
         for hub in net.hubs.values():
             hub.send_signal(signal.SIGSTOP)
         edited = write_list(tmp_path / "list.csv", rows, gateways=False)
-        vicinal("apply", net.site.path, "--sensors", edited)
+        net.apply_list(edited)
         net.tier.kill()
         time.sleep(4 * TIMING.window_s)
         for hub in net.hubs.values():
