@@ -15,7 +15,7 @@
 | `State.topics` and `State.regimes`, the log's note `regimes`, `Unread.between` and `Undated.place` | Twins' format 2, and new last fields | Written at once. A twin of format 1 skips them, and reads by its own settings |
 | A tick's equal readings have stamps 1 ms apart | None: they are more readings in the same blocks | A twin of format 1 copies them, and judges them by its own rule |
 | A hub's log has [checksums and a second index](hub-log-checks.md), and its folder a file `site-ID` | Log format 2 | Converted at the hub's first start. 0.4.0.dev3 refuses it, and goes back with an empty folder |
-| `Block.term`, `State.format`, `clock_since` and `retracted`. `State.floor` is sent only to a twin that missed evicted blocks | Twins' format 2 | A twin of format 1 skips them. It still places means by its own list, and sends retracted readings again |
+| `Block.term`, `Frame.is_page`, `State.format`, `clock_since` and `retracted`. `State.floor` is sent only to a twin that missed evicted blocks | Twins' format 2 | A twin of format 1 skips them. It still places means by its own list, and sends retracted readings again |
 | `Delivery.twins` and `AskWitness.unmet` | New last fields | Nodes of 0.4.0.dev3 skip them, and witness as before |
 | A block's holes have their `room`, which revisions keep | Block format 8 | None is stored, and revisions shrink it as before. Exports never have it |
 | [The rules for unlike devices](fleets.md#levels): stalls, `Doubt.SPLIT`, hubs' errors, overdue sensors and places' verdicts | `FLEETS_LEVEL` | Blocks are built by the earlier rules |

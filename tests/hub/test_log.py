@@ -1,5 +1,7 @@
 """A hub's log, when its bits flip, its disk is full, or it is another release's or another site's."""
 
+import asyncio
+import errno
 import math
 import os
 import random
@@ -9,16 +11,19 @@ import signal
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from vicinal.core.errors import Damaged, TooNew
-from vicinal.hub import database, folder
+from vicinal.gateway.inputs.settings import Inputs
+from vicinal.hub import database, folder, service
 from vicinal.hub.log import CLAIMS, CURSORS, NAME, Cursor, Entry, Log, RowsLost, begin_anew
 from vicinal.hub.readings import Block, Readings, compressed, packed
 
+TRIAL, REAL = "0123456789abcdef", "fedcba9876543210"
 WINDOWS = range(900_000_000, 900_000_012)
 NOTES = {"floor": WINDOWS[0] - 5, "reached": 7_200_000_000, CURSORS: 12}
 
@@ -124,6 +129,30 @@ def test_a_damaged_block_alone_is_deleted_and_nothing_more_is_written_until_the_
         assert truth - contents(log) == lost
 
 
+@pytest.mark.parametrize("damage", ["a block", "the header", "the header, on a full disk"])
+def test_the_service_names_each_kind_of_damage_and_the_log_then_opens(tmp_path, monkeypatch, damage):
+    fill(path := tmp_path / NAME)
+    sound = block_of(WINDOWS[1], 0).data if damage == "a block" else b"SQLite format"
+    path.write_bytes(path.read_bytes().replace(sound, bytes(len(sound))))
+    hub = service.Hub(SimpleNamespace(name="h1", site="site", twins=()), Inputs(), tmp_path, "localhost")
+
+    async def read(path):
+        with closing(Log(path, "site")) as log:
+            contents(log)
+
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    hub._run_on = read
+    with monkeypatch.context() as patch, suppress(OSError):
+        if "full" in damage:
+            patch.setattr(database.Database, "insert", full)
+        asyncio.run(hub._run_or_mend(path))
+    asyncio.run(read(path))
+    (loss,) = hub.tally.losses.current()
+    assert loss.startswith(f"1 {service.LOST_ROWS if damage == 'a block' else service.LOST_LOG}")
+
+
 @pytest.mark.parametrize("is_new", [True, False])
 def test_a_log_that_could_not_be_opened_on_a_full_disk_opens_as_soon_as_there_is_room(tmp_path, is_new):
     if not is_new:
@@ -203,12 +232,25 @@ def test_a_later_format_is_refused_and_not_taken_for_damage(tmp_path):
 
 
 def test_another_sites_files_are_set_aside_and_its_log_gives_nothing_even_if_it_is_put_back(tmp_path):
-    assert folder.claim(tmp_path, "trial") is None
-    fill(tmp_path / NAME, "trial")
+    assert folder.claim(tmp_path, TRIAL) is None
+    fill(tmp_path / NAME, TRIAL)
     (tmp_path / "reported").touch()
-    assert folder.claim(tmp_path, "trial") is None
-    aside = folder.claim(tmp_path, "site")
-    assert {each.name for each in tmp_path.iterdir()} == {"site-site", aside.name}
+    assert folder.claim(tmp_path, TRIAL) is None
+    aside = folder.claim(tmp_path, REAL)
+    assert {each.name for each in tmp_path.iterdir()} == {f"site-{REAL}", aside.name}
     assert {each.name for each in aside.iterdir()} == {NAME, "reported"}
     (aside / NAME).rename(tmp_path / NAME)
     assert after_mending(tmp_path / NAME) == (True, set())
+
+
+def test_an_operators_file_is_not_taken_for_another_sites_mark(tmp_path):
+    (tmp_path / "site-backup").mkdir()
+    (tmp_path / "site-notes.txt").touch()
+    (tmp_path / NAME).touch()
+    assert folder.claim(tmp_path, REAL) is None
+    assert {each.name for each in tmp_path.iterdir()} == {
+        "site-backup",
+        "site-notes.txt",
+        NAME,
+        f"site-{REAL}",
+    }

@@ -2,6 +2,7 @@
 
 import json
 
+import mqtt5
 import pytest
 
 from tests.hub.world import START_S, STEP_S, World, inputs_of, lists_of, message, roster, world_of
@@ -11,6 +12,7 @@ from vicinal.gateway.inputs.frames import Frame
 from vicinal.gateway.inputs.settings import Field
 from vicinal.hub import frames, upkeep
 from vicinal.hub.claims import Claims
+from vicinal.hub.log import RowsLost
 
 TIMING = Timing(2, 2)
 FIRST = TIMING.window_at(START_S)
@@ -129,6 +131,22 @@ def test_a_final_mean_counts_however_old_the_last_tick_before_it_is(fault):
             hub.start()
     world.run(10)
     assert results(world) == {0: (80, True)}
+
+
+def test_a_tick_that_waited_in_a_stalled_link_and_is_sent_again_refuses_no_final_mean():
+    world = World(lists_of(TIMING, (0, listed_as(MEAN_END))), hubs=1)
+    world.run(4)
+    (hub := world.hubs["h1"]).is_stalled = True
+    world.run(1)
+    waiting = [bytes(each) for link in world.broker.links for each in link._up]
+    (tick,) = [packet for each in waiting if isinstance(packet := mqtt5.read(each)[0], mqtt5.PublishPacket)]
+    world.run(7)
+    world.publish("d0", time=START_S + 12, pm25=80)
+    for _ in "the old connection", "the new one":
+        world.broadcast(tick.topic, tick.payload)
+    hub.is_stalled = False
+    world.run(10)
+    assert results(world) == {5: (80, True)}
 
 
 def test_a_hub_with_no_proved_clock_asks_again_for_a_mean_that_may_be_running():
@@ -330,6 +348,42 @@ def test_a_hub_gets_what_its_twin_copied_from_one_that_is_cut_off_from_it(hubs):
     last.post(message("d0", time=START_S + 3, pm25=90), [])
     world.run(6)
     assert results(world) == {1: (50, True)}
+
+
+@pytest.mark.parametrize("hubs", [1, 2])
+def test_a_damaged_block_is_left_out_or_copied_again_and_the_rest_of_its_window_counts(hubs):
+    world = world_of(hubs=hubs)
+    hub = world.hubs["h1"]
+    hub.post(message("d0", pm25=5, time=world.now_s), [])
+    world.run(0.2)
+    hub.disk._db.all("UPDATE blocks SET data = CAST(substr(data, 1, length(data) - 6) || 'broken' AS BLOB)")
+    hub.post(message("d1", pm25=6, time=world.now_s), [])
+    world.run(0.2)
+    hub.kill()
+    with pytest.raises(RowsLost):
+        hub.disk.check_next()
+    hub.disk._db.damage = None  # A log in memory cannot be opened again.
+    hub.start()
+    world.run(0.5)
+    if hubs == 2:
+        world.hubs["h2"].kill(wipe=True)
+    world.run(4)
+    assert world.means() == {("d1", 1): 6} | ({("d0", 1): 5} if hubs == 2 else {})
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_hub_that_copies_a_whole_log_passes_it_on_only_to_twins_that_lack_it(is_cut):
+    world = world_of(hubs=3)
+    first, second, third = world.hubs.values()
+    third.kill(wipe=True)
+    second.cut_from = {"h1"} if is_cut else set()
+    post_for(world, 20, 10)
+    world.run(10)
+    serials = first.disk.head.serial, second.disk.head.serial
+    third.start()
+    world.run(6)
+    assert all(len(hub.disk.windows_in(range(FIRST, FIRST + 20))) == 10 for hub in world.hubs.values())
+    assert is_cut or (first.disk.head.serial, second.disk.head.serial) == serials
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

@@ -189,7 +189,8 @@ class HubCore:
         if frame.state.format < FORMAT:  # Such a twin sends its blocks unchecked.
             blocks = list(filter(is_whole, blocks))
         if len(self.twins) > 1:
-            entry.relayed.append((name, blocks := self._relay.news_among(blocks, now.awake_s)))
+            holders = {each.name for each in self.twins.values() if each.has_page(name, frame, now.awake_s)}
+            entry.relayed.append((holders | {name}, blocks := self._relay.news_among(blocks, now.awake_s)))
         entry.copied += [kept_from(each, now.wall_s) if each.window == CLAIMS else each for each in blocks]
         return blocks
 

@@ -25,8 +25,8 @@ class _Waiting:
     number: int
     heard: Heard
     since_s: float
-    followers: set[str] = field(default_factory=set)
-    """The publishers of the ticks that have come after them."""
+    followers: dict[str, int] = field(default_factory=dict)
+    """By publisher, the serial of its first tick after them."""
 
 
 class EarlyReadings:
@@ -55,15 +55,16 @@ class EarlyReadings:
         return heard.at(~is_early)
 
     def hear(self, source: str, tick: Tick, now: Now) -> None:
-        """A publisher's first tick after them may have waited in its link. Its second was made after that."""
+        """A publisher's first tick after them may have waited in its link, and may be sent again.
+
+        Its next one was made after the broker had the first, and so shows when they had come by.
+        """
         waiting, self._waiting = self._waiting, []
         for each in waiting:
-            if each.source == source and tick.publisher in each.followers:
+            if each.source == source and tick.serial > each.followers.setdefault(tick.publisher, tick.serial):
                 self._file(each, Now((tick.number + 1) * TICK_MS / 1000, True, now.awake_s))
-                continue
-            if each.source == source:
-                each.followers.add(tick.publisher)
-            self._waiting.append(each)
+            else:
+                self._waiting.append(each)
 
     def review(self, now: Now) -> None:
         while self._waiting and now.awake_s > self._waiting[0].since_s + WAIT_S:

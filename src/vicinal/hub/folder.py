@@ -6,6 +6,7 @@ from pathlib import Path
 from vicinal.site.files import make_folder, sync, write_atomic
 
 _MARK = "site-"
+_ANY_SITE = "[0-9a-f]" * 16
 _SITES_OWN = "log.sqlite*", "reported", "losses*", "clock*", "uncounted*"
 """The files that would mislead another site. The sensor lists name their site themselves."""
 
@@ -13,7 +14,7 @@ _SITES_OWN = "log.sqlite*", "reported", "losses*", "clock*", "uncounted*"
 def claim(data_dir: Path, site: str) -> Path | None:
     """Moves another site's files to a folder of their own, and returns that. It can be repeated."""
     aside, own = None, data_dir / f"{_MARK}{site}"
-    for mark in sorted(set(data_dir.glob(f"{_MARK}*")) - {own}):
+    for mark in sorted(set(data_dir.glob(f"{_MARK}{_ANY_SITE}")) - {own}):
         make_folder(aside := data_dir / f"other-{mark.name}")
         for path in [each for pattern in _SITES_OWN for each in data_dir.glob(pattern)]:
             path.replace(aside / path.name)

@@ -90,11 +90,12 @@ class Entry:
     held: dict[int, bytes | None] = field(default_factory=dict)
     """What cannot be filed yet, by its id. None deletes one."""
     notes: dict[str, Any] = field(default_factory=dict)
-    relayed: list[tuple[str, list[Block]]] = field(default_factory=list)
-    """The copied blocks that other twins are to get, each with the name of the twin that sent them."""
+    relayed: list[tuple[set[str], list[Block]]] = field(default_factory=list)
+    """The copied blocks that other twins are to get, each with the names of the twins that have them."""
 
     def blocks_for(self, twin: str) -> list[Block]:
-        return [*self.own, *(each for sender, blocks in self.relayed if sender != twin for each in blocks)]
+        lacked = (each for holders, blocks in self.relayed if twin not in holders for each in blocks)
+        return [*self.own, *lacked]
 
     def __bool__(self) -> bool:
         return bool(self.own or self.copied or self.held or self.notes)
@@ -341,9 +342,13 @@ class Log:
         return size * (pages - free), size * free + spare
 
 
-def begin_anew(path: Path, site: str, bytes_max: float) -> Path:
-    """Sets a damaged log aside, and returns where. A new one gets its sound rows, the newest blocks first."""
-    aside = path.with_name(f"{path.name}.damaged")
+def aside_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}.damaged")
+
+
+def begin_anew(path: Path, site: str, bytes_max: float) -> None:
+    """Sets a damaged log aside. A new one gets its sound rows, the newest blocks first."""
+    aside = aside_of(path)
     for ending in "-wal", "-shm", "-journal", "":
         Path(f"{aside}{ending}").unlink(missing_ok=True)
         if (each := Path(f"{path}{ending}")).exists():
@@ -363,4 +368,3 @@ def begin_anew(path: Path, site: str, bytes_max: float) -> Path:
             db.insert("blocks", [block], "IGNORE")
             serial = max(serial, block.serial)
         db.insert("notes", [("serial", msgspec.msgpack.encode(serial))], "IGNORE")
-    return aside

@@ -204,8 +204,9 @@ class Hub:
             self.tally.losses.add(LOST_ROWS, f"check the disk of {path}")
         except Damaged as error:
             self._closed, most = str(error), SALVAGED_BYTES_MAX if self._file.twins else math.inf
-            aside = await asyncio.to_thread(logs.begin_anew, path, self._file.site, most)
-            self.tally.losses.add(LOST_LOG, f"the old one is {aside}")
+            # The loss is named first, since a full disk can stop the salvage halfway.
+            self.tally.losses.add(LOST_LOG, f"the old one is {logs.aside_of(path)}")
+            await asyncio.to_thread(logs.begin_anew, path, self._file.site, most)
 
     async def _run_on(self, path: Path) -> None:
         file, own_log = self._file, await asyncio.to_thread(logs.Log, path, self._file.site)

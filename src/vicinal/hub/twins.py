@@ -104,6 +104,8 @@ class Frame(msgspec.Struct, frozen=True):
     """Up to which serial the earlier ones have too."""
     has_recent: bool
     """Whether the claims and the recent windows are among those."""
+    is_page: bool = False
+    """Whether its blocks are of the earlier commits. A twin of format 1 does not say."""
 
     @property
     def is_complete(self) -> bool:
@@ -141,7 +143,7 @@ class Feed:
             self._earlier = min(self._after[0], self._began) - 1 if blocks else self._began
         elif not blocks:
             self._has_recent, self._after = True, (self._first + 1, 0)
-        return self.frame(blocks, state)
+        return msgspec.structs.replace(self.frame(blocks, state), is_page=True)
 
     def frame(self, blocks: list[Block], state: State) -> Frame:
         state = msgspec.structs.replace(state, floor=self._floor)
@@ -164,6 +166,8 @@ class Twin:
     """When it was first heard after a silence."""
     copied: Copied = field(default_factory=Copied)
     """What it has of this hub's log, by a frame that came after all its claims."""
+    copied_of: dict[str, Copied] = field(default_factory=dict)
+    """What it has of each hub's log, by its last frame."""
     is_synced: bool = False
     """Whether `frame` came after that."""
     is_owed: bool = True
@@ -177,6 +181,7 @@ class Twin:
         if awake_s > self.heard_s + SILENCE_S:
             self.called_s, self.is_synced = awake_s, False
         self.heard_s, self.awaited_until_s = awake_s, awake_s + SILENCE_S
+        self.copied_of = frame.state.copied
         if frame.has_recent:
             self.copied = frame.state.copied.get(own_name, Copied())
 
@@ -211,6 +216,13 @@ class Twin:
 
     def has_all_until(self, commit: Cursor) -> bool:
         return self.copied.run == commit.run and self.copied.after < 0 and commit.serial <= self.copied.until
+
+    def has_page(self, sender: str, frame: Frame, awake_s: float) -> bool:
+        """Whether another twin's frame has only earlier commits, and this twin has copied those itself."""
+        if not frame.is_page or awake_s > self.heard_s + SILENCE_S:
+            return False
+        copied = self.copied_of.get(sender, Copied())
+        return copied.run == frame.state.head.run and copied.after < 0 and frame.began <= copied.until
 
     def on_this_disk(self) -> Copied:
         if not (frame := self.frame):
