@@ -28,7 +28,7 @@ from vicinal.site import paths
 
 pytestmark = pytest.mark.live
 TIMING = Timing(1, 1)
-PUBLISH, SUBACK, UNSUBACK = 3, 9, 11
+CONNACK, PUBLISH, SUBACK, UNSUBACK = 2, 3, 9, 11
 
 
 @contextlib.asynccontextmanager
@@ -85,6 +85,9 @@ class Relay:
 
     def __init__(self, port, drops=lambda sort, body: False, has_version_5=True):
         self._port, self.drops, self._has_version_5 = port, drops, has_version_5
+        self.flowing = asyncio.Event()
+        """Clear it to hold up what the broker sends."""
+        self.flowing.set()
 
     async def __aenter__(self):
         self._tasks = Background()
@@ -113,6 +116,8 @@ class Relay:
                 body = await reader.readexactly(
                     sum((each & 0x7F) << 7 * at for at, each in enumerate(head[1:]))
                 )
+                if is_down:
+                    await self.flowing.wait()
                 if writer.is_closing() or (body.startswith(b"\0\4MQTT\5") and not self._has_version_5):
                     return
                 if not (is_down and self.drops(head[0] >> 4, body)):
@@ -260,7 +265,7 @@ def test_a_renewed_password_needs_no_restart(tmp_path, client):
     refusals = []
 
     def drops(sort, body):
-        refusals.extend([body] * (sort == 2 and body[1] > 0))
+        refusals.extend([body] * (sort == CONNACK and body[1] > 0))
 
     async def story(mosquitto):
         settings = f'username = "pole"\npassword_file = "{path}"\n'
@@ -297,6 +302,47 @@ def test_a_gateway_whose_probes_are_dropped_counts_undated_messages_again(tmp_pa
                         mosquitto.publish, "city/a", [{"n": "s000", "v": time.time() % 30}]
                     )
                     await asyncio.sleep(0.6)
+
+    with Mosquitto(tmp_path) as mosquitto:
+        uvloop.run(story(mosquitto))
+
+
+@needs_mosquitto
+def test_bursts_do_not_keep_a_gateway_waiting_for_a_dropped_answer(tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_link, "ANSWER_S", 1.5)
+    monkeypatch.setattr("vicinal.gateway.inputs.freshness.PROBES_OPEN_MAX", 1)
+    answers = []
+
+    def drops(sort, body):
+        answers.extend([sort] * (sort in (CONNACK, UNSUBACK)))
+        return sort == UNSUBACK and answers.count(UNSUBACK) == 1
+
+    async def story(mosquitto):
+        url = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/city/#"'
+        async with Relay(mosquitto.port, drops) as relay, a_gateway(tmp_path, url.format(relay.port)):
+            await until(lambda: UNSUBACK in answers)
+            async with asyncio.timeout(25):
+                while CONNACK not in answers[answers.index(UNSUBACK) :]:
+                    await asyncio.to_thread(mosquitto.publish, "city/a", *dated(300), qos=0)
+                    await asyncio.sleep(0.3)
+
+    with Mosquitto(tmp_path) as mosquitto:
+        uvloop.run(story(mosquitto))
+
+
+@needs_mosquitto
+def test_a_gateway_keeps_the_qos_0_messages_that_are_held_up_with_an_answer(tmp_path, monkeypatch):
+    monkeypatch.setattr(mqtt_link, "ANSWER_S", 0.5)
+
+    async def story(mosquitto):
+        url = '[mqtt]\nurl = "mqtt://127.0.0.1:{}/city/#"'
+        async with Relay(mosquitto.port) as relay, a_gateway(tmp_path, url.format(relay.port)) as tally:
+            await subscribed(mosquitto, tally)
+            relay.flowing.clear()
+            await asyncio.to_thread(mosquitto.publish, "city/a", *dated(30), qos=0)
+            await asyncio.sleep(3)
+            relay.flowing.set()
+            await until(lambda: tally.counts["readings"] == 30)
 
     with Mosquitto(tmp_path) as mosquitto:
         uvloop.run(story(mosquitto))

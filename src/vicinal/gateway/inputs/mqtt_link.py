@@ -1,6 +1,6 @@
 """One session's connections to an MQTT broker: by MQTT 5, which allows many messages in flight, or by 3.1.1.
 
-A broker may drop any packet, so every request has a deadline, and a gap in packet ids makes a new connection.
+A broker may drop any packet, so a dropped answer or a gap in packet ids makes a new connection.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from vicinal.gateway.inputs.bridges import STATES
 from vicinal.gateway.inputs.certificates import RenewingContext, broker_context
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.packet_ids import ACKNOWLEDGING_S, ANSWER_S, PacketIds
-from vicinal.gateway.inputs.prober import Prober
+from vicinal.gateway.inputs.prober import UNUSED_TOPIC, Prober
 from vicinal.gateway.inputs.receiver import Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.gateway.inputs.subscription import Session
@@ -74,6 +74,8 @@ class Connection:
     """Whether it has taken over from one that had a gap."""
     requests: set[int] = field(default_factory=set)
     """The packets that subscribe or leave, until they are answered."""
+    checks: dict[int | None, int] = field(default_factory=dict)
+    """By the packet of each check, that of the overdue request that it followed."""
     refused_s: float = math.inf
     """When the broker refused its topic, until it is asked again."""
     granted: bool = False
@@ -193,8 +195,6 @@ class Link:
         self._renewal, self._attempted = asyncio.Event(), asyncio.Event()
         self._has_version_5, self._refusals, self._widen_s = False, 0, -math.inf
         """The last is when it may next ask for that version."""
-        self._was_held_up = False
-        """Whether the client's thread has lately had to wait for `room`."""
         self._gapped: Connection | None = None
         """The one from which the next attempt takes over."""
         self._session = f"{boot_id()} {broker.host} {broker.port} {self._name}"
@@ -302,20 +302,31 @@ class Link:
             self.widen()
 
     async def keep_deadlines(self) -> None:
-        """Time counts only while the gateway runs and keeps up, as an answer may be among what is unread."""
+        """An overdue answer may only be held up, with QoS 0 messages that a new connection would lose.
+
+        So it sends a check: another request, whose answer comes after any earlier one that was not dropped.
+        The keep-alive finds a link that is dead.
+        """
         awaited, waited_s = None, 0.0
         while True:
             await asyncio.sleep(DEADLINE_STEP_S)
             connection, last = self.connection, awaited
             awaited = connection.opened_s, connection.awaited
-            is_behind = self._was_held_up or self.events.qsize() >= WAITING_MAX
-            self._was_held_up = False
-            waited_s = waited_s + DEADLINE_STEP_S if awaited == last and not is_behind else 0.0
-            if connection.open and connection.awaited is not None and waited_s >= ANSWER_S:
-                self.renew()
+            waited_s = waited_s + DEADLINE_STEP_S if awaited == last else 0.0
+            if connection.open and (overdue := connection.awaited) is not None and waited_s >= ANSWER_S:
+                connection.checks[self.client.unsubscribe(UNUSED_TOPIC)[1]], waited_s = overdue, 0.0
             elif connection.open and not connection.leaving and elapsed_s() > connection.refused_s + ANSWER_S:
                 connection.refused_s, connection.granted = math.inf, False
                 connection.expect_answer(self.client.subscribe(self._broker.topic, qos=1))
+
+    def _note_answer(self, connection: Connection, packet: int) -> None:
+        connection.requests.discard(packet)
+        if (
+            connection.open
+            and (overdue := connection.checks.pop(packet, 0))
+            and overdue == connection.awaited
+        ):
+            self.renew()
 
     def _log_in(self, client: Client) -> None:
         """The password's file may have been renewed."""
@@ -477,7 +488,7 @@ class Link:
         self._pass(partial(self._listener.subscribed, self.connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
-        self._pass(partial(self.connection.requests.discard, packet))
+        self._pass(partial(self._note_answer, self.connection, packet))
         self._pass(partial(self._listener.answered, self.connection, packet, elapsed_s()))
 
     def _on_disconnect(self, *_: Any) -> None:
@@ -504,9 +515,7 @@ class Link:
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
         connection, came_s = self.connection, elapsed_s()
         if not self.closed:
-            if not self.room.acquire(blocking=False):
-                self._was_held_up = True
-                self.room.acquire()
+            self.room.acquire()
             self._pass(partial(self._receive, connection, message, came_s))
 
 

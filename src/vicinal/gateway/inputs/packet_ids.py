@@ -13,7 +13,7 @@ there then is a loss. Gateways and hubs both go by this.
 from enum import Enum, auto
 
 ANSWER_S = 10.0
-"""A broker may drop any packet, even an answer. A request that has none in this time ends the connection."""
+"""A broker may drop any packet, even an answer. A request that has none in this time is overdue."""
 ACKNOWLEDGING_S = 0.05
 """After a gap, the broker has this long to read the last acknowledgements. It sends the others again."""
 IDS = 65_535

@@ -10,6 +10,8 @@ from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.marks import new_mark
 from vicinal.gateway.inputs.receiver import elapsed_s
 
+UNUSED_TOPIC = "vicinal/no-such-topic"
+"""To unsubscribe from it changes nothing, and gets an answer."""
 STEP_S = 0.2
 STALL_S = 1.0
 OVERDUE_S = 0.5
@@ -94,7 +96,7 @@ class Prober:
     def _probe(self, mark: bytes | None = None) -> None:
         if self._freshness.may_probe():
             self._probed_s = elapsed_s()
-            _, packet = self._client.unsubscribe("vicinal/no-such-topic")
+            _, packet = self._client.unsubscribe(UNUSED_TOPIC)
             self._freshness.probed(packet or 0, self._probed_s, mark)
             if mark:
                 self._marked_s = self._probed_s
