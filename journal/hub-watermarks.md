@@ -4,8 +4,8 @@
 and never waited over 5 s. A hub's close took 9 s while its twin caught up. Nodes also drafted whole cells before any report had come, which was nine tenths of their building.
 
 **Decision.** Each of a hub's calls has a `Watermark`. It names the last few windows whose live reports are all stored, and the newest window that the hub no longer means to report live.
-A replica that lacks any group of its cell or halo builds nothing until some hub has finished, no hub that is alive means to, or 10 s have passed. After that word, missing groups get no grace.
-The second that nodes used to add for hubs is gone. The code is in `scheduling/hub_watermarks.py`, `Gatherer.awaits_hubs` and `Uplink._finish`.
+A replica that lacks any group of its cell or halo builds nothing until some hub has finished, no hub that is alive means to, or 10 s have passed. After that word, missing groups get no grace, [unless another hub is still reporting](bugs/hub-without-its-twin-ends-the-wait.md).
+Only then do nodes still add a second for hubs. The code is in `scheduling/hub_watermarks.py`, `Gatherer.awaits_hubs` and `Uplink._finish`.
 
 ## Options
 

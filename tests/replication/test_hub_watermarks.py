@@ -100,6 +100,42 @@ def test_groups_that_fall_silent_get_no_grace_after_the_watermark():
     with_a_hub(story)
 
 
+def add_twin(hub, watermark):
+    """A second hub that reports nothing."""
+
+    async def call():
+        while True:
+            hub.hubs.hear("h2", watermark())
+            await asyncio.sleep(0.05)
+
+    hub.world.tasks.spawn(call())
+
+
+def test_a_hub_that_finishes_without_its_twins_readings_does_not_end_the_wait_for_them():
+    def finished_at_once():
+        closed = TIMING.window_at(true_s()) - 1
+        return Watermark(closed, tuple(range(closed - 15, closed + 1)))
+
+    async def story(hub, window, *_):
+        add_twin(hub, finished_at_once)
+        hub.slow_s[window + 1] = 1.2
+        assert not (await hub.watch(4))[1]
+
+    with_a_hub(story)
+
+
+def test_a_twin_that_never_finishes_delays_only_the_start_of_an_outage():
+    async def story(hub, *_):
+        add_twin(hub, lambda: Watermark(passed=0))
+        assert (await hub.watch(2))[0] < 0.6
+        hub.silent = hub.names[:2]
+        wait_s, lacking = await hub.watch(1)
+        assert wait_s < 2 and not lacking
+        assert (await hub.watch(3))[0] < 0.6
+
+    with_a_hub(story)
+
+
 def test_a_hub_that_never_finishes_is_waited_for_only_while_there_is_time():
     async def story(hub, window, *_):
         hub.slow_s[window] = 60

@@ -3,7 +3,7 @@
 A report that has not been seen may be from a silent gateway, or may wait in this node's sockets or on a
 peer. So no first block goes without a gateway until a majority of the replicas have been found to lack its
 report. If the gateway is expected, they must lack it after the grace, having read all that has reached them.
-Groups need no grace, since a hub says when it has finished a window.
+Groups need no grace once every hub has said that it has finished the window.
 """
 
 import asyncio
@@ -390,12 +390,16 @@ class Gatherer:
     def _due_s(self, window: int) -> float:
         """The age from which the missing gateways may be called silent."""
         missing, heard = self.arrivals.missing(window), self._peers.heard().values()
-        if self._intake.hubs.is_finished(window) and missing <= self.arrivals.groups:
+        hubs, groups = self._intake.hubs, self.arrivals.groups
+        is_finished = hubs.is_finished(window)
+        # The first hub to finish may be cut off from its twin's readings.
+        awaits_twin = is_finished and hubs.is_any_reporting(window) and not missing.isdisjoint(groups)
+        if is_finished and missing <= groups and not awaits_twin:
             return 0.0
         stranded = self._stranded(window)
         # No replica can see that a gateway is cut off from two of them, and has yet to try the third.
         failing_over = bool(stranded) or (len(self._healthy()) > 2 and self.arrivals.lacks_few(window))
-        due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
+        due_s = max(self.arrivals.due_s(window, failing_over, awaits_twin), self._moving_until_s(window))
         if len(missing) > BLOCKED_SHARE * len(self.arrivals.expected) and (
             hedge_s := max([self._intake.hedge_s(), *(peer.hedge_s for peer in heard)])
         ):

@@ -16,12 +16,16 @@ class HubWatermarks:
         self._heard[hub] = watermark, monotonic_s()
 
     def is_finished(self, window: int) -> bool:
-        """Whether some hub has had all its reports of the window stored. Any other group is then silent."""
+        """Whether some hub has had all its reports of the window stored."""
         return any(window in each.finished for each in self._alive())
 
     def is_pending(self, window: int) -> bool:
         """Whether no hub has finished the window, and one still means to."""
-        return any(each.passed < window for each in self._alive()) and not self.is_finished(window)
+        return self.is_any_reporting(window) and not self.is_finished(window)
+
+    def is_any_reporting(self, window: int) -> bool:
+        """Whether some hub still means to finish the window, even if another has."""
+        return any(each.passed < window and window not in each.finished for each in self._alive())
 
     def _alive(self) -> list[Watermark]:
         return [each for each, heard_s in self._heard.values() if heard_s > monotonic_s() - SILENCE_S]

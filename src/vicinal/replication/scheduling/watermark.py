@@ -23,6 +23,8 @@ GRACE_S_FIRST = 2.0
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
 """Added for a gateway whose replica has gone quiet, so that it can try another."""
+TWIN_S = 1.0
+"""Added for a group that one hub has finished without, while another hub is still reporting."""
 FEW_SHARE, FEW_MIN = 0.03, 2
 RETURNING_SHARE = 0.02
 """After a silence of all, all are expected for as long as each window brings back more than this share."""
@@ -190,7 +192,7 @@ class Arrivals:
         last_s = max(self._last_delay_s.get(window, 0.0), resumed_s)
         return last_s + max(GRACE_S_MIN, (last_s - resumed_s) / 2)
 
-    def due_s(self, window: int, failing_over: bool) -> float:
+    def due_s(self, window: int, failing_over: bool, awaits_twin: bool = False) -> float:
         """When, after the close, to stop waiting for the missing gateways."""
         grace_s, missing = self.grace_s, self.missing(window)
         if self._typical_s:
@@ -198,7 +200,7 @@ class Arrivals:
             slow_s = float(links_s[missing.mask()[: len(links_s)]].max(initial=0.0))
             usual_s = max(median_low(self._typical_s), slow_s)
             grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
-        grace_s += FAILOVER_S if failing_over else 0.0
+        grace_s += (FAILOVER_S if failing_over else 0.0) + (TWIN_S if awaits_twin else 0.0)
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
     def _slowest_links(self) -> Floats:
