@@ -14,6 +14,7 @@ from tests.desk.office import Provider, call
 from tests.formats.running import VICINAL, Running, until
 from tests.ports import free_ports
 from vicinal.logbook.mark import MARK
+from vicinal.validated.currency import HEARTBEAT
 
 pytestmark = pytest.mark.live
 
@@ -50,8 +51,9 @@ def test_its_log_and_amendments_stand_and_its_waiting_request_is_applied(tmp_pat
             ask("/v1/mutes", {"sensor_id": sensor, "hours": 1, "reason": "r"}, sensor)
         assert [outcome("s10"), outcome("s11")] == ["applied", "needs_operator"]
 
-        shutil.rmtree(tmp_path / "store" / "validated")
+        until(lambda: (tmp_path / "store" / HEARTBEAT).exists(), "the desk's first round")
         site.stop("desk")
+        shutil.rmtree(tmp_path / "store" / "validated")
         start("desk", *VICINAL, "desk", tmp_path / "desk", "--port", str(port))
         until(lambda: any(tmp_path.glob("store/validated/manifest.json")), "the validated files")
         site.run("export", "--validated", "--out", tmp_path / "out.csv", "--to", left["start_s"] + 3 * 3600)

@@ -53,7 +53,13 @@ def changing(path):
         rig.publish(SILENT, silent=[DARK, REMOTE])
         rig.publish(range(SILENT.stop, RECUT), seed=1)
         rig.publish(range(RECUT, END), seed=2)
+        rig.await_worker("n1")
         yield rig
+
+
+def patient_client(rig):
+    """The rig's nodes share one thread, so on busy cores all three can miss a probe while workers start."""
+    return rig.client(timeout_s=120)
 
 
 def keep_from(monkeypatch, oldest_s):
@@ -80,7 +86,7 @@ def replay_into(rig, recording, serial=1):
 
 def publish(rig, out):
     """As the command does, in this process."""
-    folder, client = rig.site.path, rig.client()
+    folder, client = rig.site.path, patient_client(rig)
     chosen, source = settings.load(folder), Published(client)
     with shelf.opened(str(out), folder, chosen) as store:
         hours = HoursAsRead(client, source, chosen, folder)
@@ -114,7 +120,7 @@ def rows_in(out):
 
 def served(rig, end_s):
     """The API's hours, in the statistic that the open data has."""
-    client, found = rig.client(), {}
+    client, found = patient_client(rig), {}
     for scope, ids in ("sensor", small_city().sensor_ids), ("district", ()):
         history = client.history(scope, ids, START_S, end_s, "hour", stat="avg,leq").to_pylist()
         found |= {key_of(row): row for row in history if (row["kind"] == "noise") == (row["stat"] == "leq")}

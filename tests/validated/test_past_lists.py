@@ -130,7 +130,7 @@ def test_a_retired_station_stops_nothing_and_only_retention_leaves_later_days_al
     with sites.changing(tmp_path / "site") as rig:
 
         def hours():
-            return HoursAsRead(client := rig.client(), Published(client), chosen, tmp_path)
+            return HoursAsRead(client := sites.patient_client(rig), Published(client), chosen, tmp_path)
 
         first = hours()
         assert all(day["air_reason"].null_count < len(day) for day in first.read(list(first.stamps)))
@@ -146,4 +146,4 @@ def test_a_retired_station_stops_nothing_and_only_retention_leaves_later_days_al
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes serve only today's labels")
 def test_a_retired_device_keeps_its_model_for_its_own_days(tmp_path):
     with sites.changing(tmp_path / "site") as rig:
-        assert "s9" in Published(rig.client()).label("street")
+        assert "s9" in Published(sites.patient_client(rig)).label("street")

@@ -73,7 +73,7 @@ def office(tmp_path):
         write_desk_settings(rig.site.path, tmp_path / "store", provider.url)
         file = rig.site.path / "desk.toml"
         file.write_text(f'open_data = "{tmp_path / "open"}"\nlicence = "CC0-1.0"\n{file.read_text()}')
-        desk = open_desk(bundle := new_bundle(rig.site.path, tmp_path), rig.client())
+        desk = open_desk(bundle := new_bundle(rig.site.path, tmp_path), sites.patient_client(rig))
         with serving(desk, own := Jobs(desk, bundle)) as url:
 
             def amend(body, key=None):
