@@ -14,6 +14,7 @@ themselves have tests, but mostly no second reader. [judges.md](judges.md) cover
 [level-4.md](level-4.md) has the last checks of level 4, with every run.
 [tools-and-desk.md](tools-and-desk.md) tries the commands for devices, the open data and the desk, live and across an upgrade.
 [third-reading.md](third-reading.md) judges the checks and promises that changed since 65592de6, and the expected failures. [fourth-reading.md](fourth-reading.md) hunts regressions in the fixes since 2aa65bc0.
+[hub-values.md](hub-values.md) tries the fixes to hubs' logs and values, and a rolling upgrade of hubs.
 [promises.md](promises.md) lists the promises, and [ledger-and-upgrade.md](ledger-and-upgrade.md) checks them on real processes, as [a-real-site.md](a-real-site.md) did earlier.
 
 ## Wrong answers that remain
