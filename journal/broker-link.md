@@ -10,8 +10,7 @@ Testers found nine ways in which that lost messages or hung a client.
 
 Both clients go by `gateway/inputs/packet_ids.py`.
 
-- A request that has no answer in 10 s ends a hub's connection. Time does not count while the hub is paused, or has unread packets.
-  A gateway has no twin, so it [first checks](bugs/slow-link-makes-a-gateway-drop-qos-0-messages.md) that the answer was dropped and not held up.
+- A request that has no answer in 10 s ends the connection, once a later request has had one. Until then it may only be [held up](bugs/slow-link-drops-qos-0-messages.md).
 - Mosquitto numbers a session's messages in order, and uses up an id for each that it drops. At a gap, the client takes nothing more, acknowledges what came before, and connects again. The stream then goes on in its order.
 - A gap within a connection's first 100 messages cannot come from a full socket. It is a full queue, and is named. That needs no marks.
 - A broker that goes back to an earlier id is not judged by its ids.

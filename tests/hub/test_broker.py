@@ -6,7 +6,7 @@ from functools import partial
 import mqtt5
 import pytest
 
-from tests.hub.world import MQTT, START_S, STEP_S, SimulatedHub, World, lists_of, roster, world_of
+from tests.hub.world import MQTT, START_S, STEP_S, SimulatedHub, World, lists_of, message, roster, world_of
 from vicinal.core.timing import Timing
 from vicinal.gateway.inputs.settings import Inputs, MqttSettings
 from vicinal.hub.broker import InFlight
@@ -79,6 +79,19 @@ def test_a_hub_gets_over_any_answer_that_its_broker_drops(sort):
     assert is_cover(first) and not first.mqtt.trouble
     second.kill()
     assert counts_all(world, send_for(world, 6)) and not world.losses()
+
+
+def test_a_hub_keeps_the_qos_0_messages_that_are_held_up_with_an_answer():
+    world = world_of(hubs=1)
+    hub = world.hubs["h1"]
+    hub.packets_per_step = 1
+    hub.break_link()
+    for _ in range(300):
+        world.publish("d1", noise=40, time=START_S)
+    world.run(2)
+    hub.session.link.send(mqtt5.PublishPacket("air/d0", message("d0", pm25=5, time=world.now_s)))
+    world.run(25)
+    assert list(world.means().values()) == [5]
 
 
 def test_a_hub_is_no_cover_while_its_own_ticks_do_not_come_back():

@@ -1,6 +1,6 @@
 """A hub's session with an MQTT broker. It reads and acknowledges in batches, once a round.
 
-A broker may drop any packet, so every request has a deadline, and a gap in packet ids makes a new connection.
+A broker may drop any packet, so a dropped answer or a gap in packet ids makes a new connection.
 """
 
 import asyncio
@@ -164,6 +164,8 @@ class Session:
         self._ask_s = dict.fromkeys(_Request, -math.inf)
         """When each subscription is due. It is infinite once the broker has granted it."""
         self._awaited: _Request | None = None
+        self._asked_s, self._pings_before = math.inf, 0
+        """When that was sent, and after how many of the connection's pings."""
         self._fail("has yet to grant the subscription")
         try:
             async with Background() as tasks:
@@ -199,19 +201,17 @@ class Session:
         """Returns True once all before a gap is acknowledged, and False once the connection has failed."""
         self._connection = connection
         self._wake()
-        heard_s = pinged_s = self._asked_s = self._now().awake_s
+        heard_s = pinged_s = self._now().awake_s
         while not connection.lost.is_set():
             now = self._now()
             if self._ids.has_gap and not (self._runs or self._owed or self._sealed[1]):
                 return True
             if connection.has_news or self.has_unread:
                 heard_s, connection.has_news = now.awake_s, False
-            if self.has_backlog:  # The answer may be among what this hub has yet to read.
-                self._asked_s = now.awake_s
-            if now.awake_s > min(heard_s, self._asked_s if self._awaited else math.inf) + ANSWER_S:
+            if now.awake_s > heard_s + ANSWER_S or self._is_answer_dropped(connection, now):
                 break
             if now.awake_s > pinged_s + packets.KEEP_ALIVE_S / 4:
-                pinged_s = now.awake_s
+                pinged_s, connection.pings = now.awake_s, connection.pings + 1
                 connection.write(packets.PING)
             self._ask(connection, now)
             if now.awake_s < heard_s + 1:
@@ -223,6 +223,12 @@ class Session:
                     await connection.lost.wait()
         await self._read_the_rest(connection)
         return False
+
+    def _is_answer_dropped(self, connection: Connection, now: Now) -> bool:
+        """A later ping's answer must have passed it, or it may only be held up, among QoS 0 messages."""
+        if not self._awaited:
+            return False
+        return now.awake_s > self._asked_s + ANSWER_S and connection.ping_answers > self._pings_before
 
     async def _read_the_rest(self, connection: Connection) -> None:
         """What came at QoS 0 will not come again."""
@@ -239,12 +245,12 @@ class Session:
         for request, topic in topics.items():
             if now.awake_s >= self._ask_s[request] and self._is_wanted(request, now):
                 connection.write(connection.version.subscribe(request, topic))
-                self._awaited, self._asked_s = request, now.awake_s
+                self._awaited, self._asked_s, self._pings_before = request, now.awake_s, connection.pings
                 return
         is_ticker = self._ticking.done() and self._is_wanted(_Request.TICK, now)
         if is_ticker and (packet := self._ticker.next_packet(connection.version)):
             connection.write(packet)
-            self._awaited, self._asked_s = _Request.TICK, now.awake_s
+            self._awaited, self._asked_s, self._pings_before = _Request.TICK, now.awake_s, connection.pings
 
     def _is_wanted(self, request: _Request, now: Now) -> bool:
         stream, open_s, hangups = self._stream, now.awake_s - self._opened_s, self._hangups
@@ -315,6 +321,7 @@ class Session:
         messages = [each for each in found if type(each) is mqtt5.PublishPacket]
         self._sort(messages)
         for each in found if len(found) > len(messages) else ():
+            connection.ping_answers += isinstance(each, mqtt5.PingRespPacket)
             if isinstance(each, mqtt5.PubAckPacket | mqtt5.SubAckPacket) and each.packet_id == self._awaited:
                 self._answered(_Request(each.packet_id), each, now)
                 self._ask(connection, now)

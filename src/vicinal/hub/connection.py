@@ -35,6 +35,8 @@ class Connection(asyncio.Protocol):
         self.answered = asyncio.Event()
         self.lost = asyncio.Event()
         self.has_news = False
+        self.pings = self.ping_answers = 0
+        """How many have been written, and read."""
         self.has_session = False
         """Whether the broker still had the client's session."""
 
