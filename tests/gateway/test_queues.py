@@ -223,6 +223,7 @@ def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
             await subscribed(broker, core)
             if cause:
                 await until(lambda: cause in "".join(core.dropped()))
+                assert not (marks and "unchecked" in core.notices.current())
             else:
                 await asyncio.sleep(1.5)  # A further mark or probe is answered.
                 assert ("unchecked" in core.notices.current()) == (not marks) and not core.dropped()
@@ -230,7 +231,7 @@ def test_a_queue_that_overflowed_while_the_gateway_was_away_is_named(
 
     with mosquitto(tmp_path, marks, f"max_queued_messages {limit}") as broker:
         dropped = uvloop.run(story(broker))
-    assert [each.partition(", before ")[0] for each in dropped if queues.UNCHECKED not in each] == (
+    assert [each.partition(", before ")[0] for each in dropped if marks or queues.UNCHECKED not in each] == (
         [f"1 {cause}: 127.0.0.1:{broker.port} 'city/g/#'"] if cause else []
     )
 
