@@ -49,6 +49,31 @@ def test_a_few_blocked_devices_hold_back_no_alert():
     assert len(smoke_alerts(block)) == 4
 
 
+def test_devices_that_have_never_moved_hold_back_no_alert():
+    fleet = Fleet(120, 2000, rules=smoke())
+    dead = fleet.share(0.5)
+    for window in range(20):
+        block = fleet.publish(np.where(dead, 0, fleet.air(10 if window < 10 else 150)))
+    assert len(smoke_alerts(block)) == 4
+
+
+def test_calibrated_devices_at_the_top_of_their_range_open_an_alert():
+    fleet = Fleet(80, 2000, rules=smoke(duration_s=100))
+    tops = 500 * fleet.random.lognormal(0, 0.08, 80)
+    for window in range(26):
+        block = fleet.publish(np.minimum(fleet.air(10 if window < 12 else 2000), tops))
+    assert len(smoke_alerts(block)) == len(open_alerts(block)) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="the devices that see the smoke look like one maker's broken ones")
+def test_many_devices_that_miss_the_smoke_and_still_move_hold_back_no_alert():
+    fleet = Fleet(120, 2000, rules=smoke())
+    sheltered = fleet.share(0.5)
+    for window in range(20):
+        block = fleet.publish(fleet.air(np.where(sheltered | (window < 8), 10, 150)))
+    assert len(smoke_alerts(block)) == 4
+
+
 def test_a_town_whose_devices_have_all_frozen_is_dark():
     assert {rule for rule, _ in open_alerts(frozen_in_smoke(1, 2)[1])} == {DARK}
 

@@ -251,7 +251,7 @@ class Screen:
                 coded, at[dropouts.find(memory, window, values.take(at), current.take(at), its)]
             )
         values[coded] = np.nan
-        stall = self._stalled(values) if level >= FLEETS_LEVEL else coded[:0]
+        stall = self._stalled(values, rules) if level >= FLEETS_LEVEL else coded[:0]
         values[stall] = np.nan
         for checks in self._checks:
             sensors, check, doubts, *_ = checks
@@ -297,15 +297,23 @@ class Screen:
         scores.score[coded], scores.cause[coded] = np.inf, Cause.SENTINEL
         return scores, overruled
 
-    def _stalled(self, values: Floats) -> Ints:
-        """The sensors that have stopped changing together. They neither vote nor witness."""
+    def _stalled(self, values: Floats, rules: Sequence[Rule]) -> Ints:
+        """The sensors that have stopped changing together. They neither vote nor witness.
+
+        If most stopped at their own highest readings, over a rule's threshold, a hazard may have driven them
+        to the top of their range. Calibrations make that a different value for each. So it is no stall.
+        """
         memory = self.memory
         found: list[Ints] = [np.zeros(0, np.int64)]
         repeats = np.where(values == memory.value, memory.repeats, 0)
         if repeats.max(initial=0) >= REPEATS_MIN:
             for at in (each.sensors for each in self._checks):
                 given = values[at], repeats[at], memory.habit[at], memory.cause[at] == Cause.STUCK
-                found.append(at[stalled(*given)])
+                kind, stall = self._layout.kinds[self._layout.city.kind[at[0]]].name, at[stalled(*given)]
+                thresholds = (rule.threshold for rule in rules if rule.kind == kind and not rule.below)
+                at_top = values[stall] >= np.maximum(memory.peak[stall], min(thresholds, default=np.inf))
+                if 2 * np.count_nonzero(at_top) <= len(stall):
+                    found.append(stall)
         return np.concatenate(found)
 
     def _chronic(self, window: int, values: Floats, same: Bools) -> Ints:

@@ -2,7 +2,8 @@
 
 Air that differs from place to place comes in patches with skirts. If each sensor's nearest are as often on
 the other level as its further witnesses are, with nothing in between, one side is at fault. Nothing says
-which, so both are doubted, and a verdict's bound reaches both.
+which, so both are doubted, and a verdict's bound reaches both. But if only one side has stopped changing,
+that side alone is doubted.
 """
 
 import numpy as np
@@ -62,8 +63,10 @@ def other_level(check: BuddyCheck, values: Floats, suspect: Bools, still: Bools)
     )
     is_split &= between <= SKIRT_SHARE * np.minimum(on_own, on_other)
     outvoted = (size < OUTVOTED_SHARE * size.sum(axis=0)) & (by_level(suspect[at]) >= SUSPECT_SHARE * size)
-    is_split &= ~(outvoted & (2 * by_level(still[at]) < size)[::-1]).any(axis=0)
-    if (split := is_split[area]).any():
+    moves = 2 * by_level(still[at]) < size
+    is_split &= ~(outvoted & moves[::-1]).any(axis=0)
+    is_believed = moves & ~moves[::-1]
+    if (split := is_split[area] & ~is_believed[is_high.astype(int), area]).any():
         other = across & ((apart < 0) == is_high[:, None])
         instead[at[split]] = nanmedian(np.where(other, values[near], np.nan)[split])
     return instead
