@@ -1,6 +1,7 @@
 """The map's lists of silent, weak and drifting devices, in a real browser."""
 
 import asyncio
+import os
 
 import pytest
 from playwright.sync_api import expect
@@ -89,3 +90,15 @@ def test_a_node_with_only_its_own_bundle_can_check_a_site_that_needs_tokens(tmp_
         rig.publish(FIRST)
         vicinal("bundle", rig.site.path, "--node", "n1", "--out", tmp_path / "n1")
         assert len(rig.run(devices._table_of(tmp_path / "n1"))) == 36
+
+
+def test_a_check_is_not_lost_to_an_abort_during_the_interpreters_shutdown(tmp_path, monkeypatch):
+    (tmp_path / "aborting.py").write_text(
+        f"import atexit, os\nfrom {devices.CHILD} import main\n"
+        "os.nice = lambda _: 0\natexit.register(os.abort)\nmain()\n"
+    )
+    with Rig(tmp_path / "site", timing=Timing(600, 60)) as rig:
+        rig.publish(FIRST)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        monkeypatch.setattr(devices, "CHILD", "aborting")
+        assert len(rig.run(devices._table_of(rig.site.path))) == 36

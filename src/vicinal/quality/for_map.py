@@ -26,6 +26,8 @@ def main() -> None:
         sys.exit(str(error))
     with pa.ipc.new_stream(sys.stdout.buffer, table.schema) as stream:
         stream.write_table(table)
+    sys.stdout.buffer.flush()
+    os._exit(0)  # A thread that is still in Arrow while the interpreter shuts down aborts the process.
 
 
 if __name__ == "__main__":
