@@ -93,6 +93,8 @@ def test_one_more_field_leaves_the_makes_others(tmp_path, fields, temperature, p
         ("Fri May  1 02:04:05 2026", "2026-05-01T02:04:05"),
         *((each, None) for each in ("01/05/2026 02:04", "2026.5.1", "2026-5-1 2:04 PM", "2026-13-1 2:04")),
         *((each, None) for each in ("2026-5-1 2:04:05 IST", "2026-5-1 2:04:05 +0100 PM")),
+        ("2026-05-01+02:04:05", "2026-05-01T02:04:05"),
+        ("2026-05-01+02:00", None),  # A day with its offset, as XML writes it.
     ],
 )
 def test_times_as_firmware_writes_them(stamp, iso):

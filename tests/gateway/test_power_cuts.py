@@ -10,6 +10,7 @@ from vicinal.cli.commands import export, sensors
 from vicinal.core.errors import InputError
 from vicinal.gateway import control
 from vicinal.gateway.memo import Memo
+from vicinal.site.files import sync_with_name
 from vicinal.site.input_secrets import make_secrets
 from vicinal.site.provisioning.create import create_site
 
@@ -43,6 +44,22 @@ def test_a_token_that_is_made_up_is_synced_and_an_empty_one_is_refused(tmp_path,
     token.write_bytes(b"")
     with pytest.raises(InputError, match="is empty"):
         make_secrets(site, "g1")
+
+
+def test_a_file_in_a_folder_that_cannot_be_listed_is_synced_too(tmp_path, synced, monkeypatch):
+    (out := tmp_path / "list.csv").touch()
+    opened, whole_syncs = os.open, []
+
+    def open_all_but_the_folder(path, *more, **named):
+        if path == tmp_path:
+            raise PermissionError(path)
+        return opened(path, *more, **named)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", open_all_but_the_folder)
+        patch.setattr(os, "sync", lambda: whole_syncs.append(True))
+        sync_with_name(out)
+    assert is_synced(synced, out) and whole_syncs
 
 
 class Told(list):

@@ -45,7 +45,10 @@ def sync_with_name(path: Path) -> None:
     """Makes a file that was just written outlast a power cut. A pipe or a terminal is left alone."""
     if path.is_file():
         sync(path)
-        sync(path.resolve().parent)
+        try:
+            sync(path.resolve().parent)
+        except PermissionError:  # A drop folder may be written, but not opened.
+            os.sync()
 
 
 def make_folder(path: Path) -> None:

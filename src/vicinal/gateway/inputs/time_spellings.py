@@ -11,10 +11,12 @@ _ZONE = (
     r"| ?(?:GMT)?(?P<offset>[+-]\d\d(?::?\d\d)?)(?: [A-Z]{3,5}| \([^()]*\)|\[[\w/+-]+\])?)?"
 )
 """An offset may be followed by its zone's name, as Go, JavaScript and Java write it."""
+_BETWEEN = r"(?:[Tt_,]|,? +|\+(?!\d\d:\d\d$))"
+"""A plus is a form's space, except in `2026-05-01+02:00`, which may be a day with its offset."""
 _FORMS = [
     re.compile(form, re.ASCII)
     for form in (
-        rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}(?:[Tt+_,]|,? +){_CLOCK}{_ZONE}",  # Weather consoles
+        rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}{_BETWEEN}{_CLOCK}{_ZONE}",  # Weather consoles
         rf"{_WEEKDAY}, {_DAY} {_MONTH} {_YEAR} {_CLOCK}{_ZONE}",  # HTTP and mail
         rf"{_WEEKDAY} {_MONTH} +{_DAY} {_YEAR} {_CLOCK}{_ZONE}",  # JavaScript
         rf"{_WEEKDAY} {_MONTH} +{_DAY} {_CLOCK}{_ZONE} {_YEAR}",  # C's ctime
