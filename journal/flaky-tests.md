@@ -57,3 +57,10 @@ Another model read those fixes, and found them as strict. The alerts' live test 
 Those 24 runs, at a load of 120, **failed** three times in other ways. One single post got no receipt, and is now repeated like the test's others. Twice a killed node's children had not ended after 90 s, which was not traced.
 
 Ports had four schemes, and now all come from `tests/ports.py`. A failure is named at once, and its output kept in `build/failures/`.
+
+## The slow test that had no name
+
+One slow test had failed near the end of a run on a crowded host, and its name was never printed. The likely one is the simulation of alerts,
+`test_every_due_alert_is_told_on_time_and_corrected_while_the_majority_comes_and_goes`, which had just grown to 88 windows. On shared cores it took
+565 s in one run, and in the next it **failed** by pytest's limit of 600 s. No other slow test took over 101 s. All of its deadlines are on the
+virtual clock, so that limit only ends a run that hangs, and is now 2,400 s for this test. Its seed, faults and checks are unchanged.

@@ -30,6 +30,7 @@ def test_a_mixed_fleet_keeps_every_promise_through_an_edit_a_blackout_and_wrong_
 
 
 @pytest.mark.longest
+@pytest.mark.timeout(2400)  # Its deadlines are on the virtual clock. This only ends a run that hangs.
 def test_every_due_alert_is_told_on_time_and_corrected_while_the_majority_comes_and_goes():
     evidence = passed(Schedule(3, Shape(windows=88), ("long-outage", "second-restarts") * 4)).evidence
     assert evidence["alerts due at the webhook"] > 20 and evidence["corrections"] > 10
