@@ -155,3 +155,14 @@ def test_a_district_on_long_windows_is_dark_once_its_devices_are_overdue():
     for _ in range(6):
         fleet.publish(fleet.air(10))
     assert [len(open_alerts(fleet.publish(np.full(60, np.nan)))) for _ in range(2)] == [0, 4]
+
+
+@pytest.mark.parametrize("level", [150, 250])
+@pytest.mark.parametrize(("sensors", "alerts"), [(1, 0), (3, 3)])
+def test_districts_of_one_sensor_open_alerts_if_their_neighbours_agree(sensors, alerts, level):
+    fleet = Fleet(20, 8000, rules=smoke(), districts=[f"d{at}" for at in range(20)])
+    smoky, opened = np.argsort(fleet.away_m((4000, 4000)))[:sensors], set()
+    for window in range(22):
+        air = fleet.air(np.where(np.isin(np.arange(20), smoky) & (window >= 12), level, 15))
+        opened |= smoke_alerts(fleet.publish(air))
+    assert len(opened) == alerts

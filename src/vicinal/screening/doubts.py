@@ -61,16 +61,17 @@ class Doubts:
         return instead
 
     def last_in_district(self, values: Floats, suspect: Bools, odd: Bools, district: Ints) -> Floats:
-        """`odd` sensors whose districts have no other sound reading to measure them against."""
+        """`odd` sensors that no neighbour agrees with, in districts that have no other sound reading."""
         check, instead = self._check, np.full(len(values), np.nan, np.float32)
         if not (odd & ~suspect).any():
             return instead
         live = np.flatnonzero((values == values) & ~suspect)
         last = live[odd[live] & (np.bincount(district[live])[district[live]] == 1)]
         if len(last) and len(live) >= 3:
-            around = np.median(values[check.neighbours.among(last, live)], axis=1)
-            apart = np.abs(check.compared(values[last]) - check.compared(around)) > check.margin
-            instead[last[apart]] = around[apart]
+            around = values[check.neighbours.among(last, live)]
+            off = np.abs(check.compared(values[last])[:, None] - check.compared(around))
+            is_alone = (off > check.margin).all(axis=1)
+            instead[last[is_alone]] = np.median(around[is_alone], axis=1)
         return instead
 
     def overruling(self, values: Floats, old: Bools, pace: Ints, outvoted: Bools) -> Floats:
