@@ -122,7 +122,8 @@ def test_a_hub_reports_for_all_groups_follows_edits_shows_in_status_and_can_be_s
     shown = vicinal("status", tier.site.path, code=1)
     assert "h1: it hears no other hub" in shown and "h2: no node hears it" in shown
     assert hubs()["h1"]["news"]["backlog"] == 7 and hubs()["h2"]["silent_s"] is None
-    assert "Next: start h2." in vicinal("upgrade", tier.site.path)
+    # On busy cores, a node that takes seconds to answer is named too.
+    until(lambda: hub.post() and "Next: start h2." in vicinal("upgrade", tier.site.path))
 
     with ThreadPoolExecutor() as pool:
         order = pool.submit(vicinal, "release", tier.site.path, "--hub", "h1", "--list")

@@ -26,7 +26,7 @@ from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.ingest.routing_table import Routes
-from vicinal.replication.reconfiguration.messages import AcceptorState
+from vicinal.replication.reconfiguration.messages import AcceptorState, Standing
 from vicinal.site import paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Role
@@ -598,6 +598,24 @@ def test_emptied_nodes_remember_it_though_others_make_them_sound(play, emptied, 
         assert len(site.acting()) == 6
         assert {name for name, node in site.nodes.items() if node.restored_s()} == set(emptied)
 
+    play(story, 6)
+
+
+def test_emptied_nodes_remember_it_beside_nodes_of_a_release_that_names_nobody(play, monkeypatch):
+    emptied, standing = ("n4", "n5", "n6"), StartRead.standing
+
+    def as_released(self):
+        now = standing(self)
+        return now if self._name in emptied else Standing(now.disk, now.founding)
+
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.lose("empty", *emptied)
+        await site.start(*emptied)
+        assert len(site.acting()) == 6 and all(site.nodes[name].restored_s() for name in emptied)
+
+    monkeypatch.setattr(StartRead, "standing", as_released)
     play(story, 6)
 
 

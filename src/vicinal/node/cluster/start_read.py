@@ -226,7 +226,7 @@ class StartRead:
         theirs = state.standing
         if theirs.disk is Disk.SOUND and peer not in self._provenance.sound_peers:
             self._remember(sound_peers=(*self._provenance.sound_peers, peer))
-        if self.disk is Disk.NEW and self._name in theirs.have_run:
+        if self.disk is Disk.NEW and theirs.may_have_heard(self._name):
             self._set_disk(Disk.EMPTIED)
         if self.is_outdated():
             return

@@ -26,8 +26,12 @@ class Standing(Message, frozen=True, tag="NodeStanding"):
     disk: Disk = Disk.SOUND
     founding: bytes = b""
     """The digest of its shared settings, until the chain has any."""
-    have_run: tuple[str, ...] = ()
+    have_run: tuple[str, ...] | None = None
     """The nodes that it knows to have run. Releases before level 5 neither send nor read it."""
+
+    def may_have_heard(self, node: str) -> bool:
+        """Whether that node may have run before. A sound disk that keeps no names cannot rule it out."""
+        return self.disk is Disk.SOUND if self.have_run is None else node in self.have_run
 
 
 class AcceptorState(Message, frozen=True, tag="Notes"):
