@@ -28,6 +28,7 @@ A model tester who did not write these fixes read them, and ran real nodes and g
 | `tests/outages/test_routes.py` | As strict, once the worker runs |
 | `verification/simulation/whole/shape.py` | Wider, but a seed may now draw another schedule |
 | `verification/ledger/judge.py` | Stricter |
+| `tests/simulation/test_whole.py`, a limit of 2,400 s for the longest | As strict on promises, by reading: its seed, faults and assertions are unchanged. It would no longer show the simulation becoming four times as slow |
 
 Three tests of `tests/node/test_edits.py` timed out on four cores that also ran four sites, and passed with those cores to themselves.
 
