@@ -8,7 +8,7 @@ A model tester, who did not write them, tried [the watermarks and deadlines](../
 
 | Trigger | Result | Load average |
 |---|---|---|
-| The first readings come | Passed: no live sensor was estimated | 77 to 86 at its start and end |
+| The first readings come | Passed: no live sensor was estimated | 54 to 86 |
 | A wiped hub returns, four times | **Failed.** None until the fourth return, then 21% to 98% in each of the last six windows. 54,920 results were not exact 20 s after the end | 67 to 87 |
 | Five edits, beside the tester's other trials | **Failed.** Up to all in 12 of the last 13 windows. 302,400 results were not exact 20 s after the end | 40 to 94 |
 | Five edits, alone | **Failed.** None until the last edits, then 12% to 100% in each of the last eight windows. All were exact at the end | 34 to 51 |
