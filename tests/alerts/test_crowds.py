@@ -18,6 +18,7 @@ from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.notify.webhook import Message, post_message
 from vicinal.alerts.views import Views
+from vicinal.api.http import admission
 from vicinal.api.query.alerts import ALERTS_A_PIECE
 
 TOO_LARGE = "it answered 413"
@@ -176,6 +177,18 @@ def test_other_reads_have_turns_while_an_answer_with_many_alerts_is_made(
     monkeypatch.setattr(owner, method, counted)
     ask((site, cells, None), story)
     assert sum(made_by_turn) == 300 and max(made_by_turn) <= ALERTS_A_PIECE
+
+
+@pytest.mark.parametrize("path", ["/v1/alerts/cap", "/v1/alerts", "/v1/alerts/verdicts"])
+def test_alerts_are_read_while_the_node_has_no_room_for_large_answers(tmp_path, monkeypatch, path):
+    site, cells = make_site(tmp_path, windows_ago=4)
+    next(iter(cells.values())).run(4, mean=40)
+    monkeypatch.setattr(admission, "RENDERS_MAX", 0)
+
+    async def story(get):
+        assert HEAT.name in str(await get(path))
+
+    ask((site, cells, None), story)
 
 
 def test_the_next_blocks_feed_renders_only_its_new_messages(tmp_path, monkeypatch):

@@ -204,6 +204,15 @@ class ReadNode:
         return fragment
 
     async def render(self, key: Hashable, make: Callable[[], Awaitable[bytes]]) -> bytes:
+        """Shares a large answer. It is refused while too many others are in the making."""
+
+        async def make_within_limit() -> bytes:
+            with self.limits.renders:
+                return await make()
+
+        return await self.share(key, make_within_limit)
+
+    async def share(self, key: Hashable, make: Callable[[], Awaitable[bytes]]) -> bytes:
         """Calls `make` once, however many readers want the same fragment."""
         if (fragment := self.rendered.get(key)) is not None:
             return fragment
@@ -213,12 +222,8 @@ class ReadNode:
             if not future.cancelled() and future.exception() is None:
                 self.remember(key, future.result())
 
-        async def make_once() -> bytes:
-            with self.limits.renders:
-                return await make()
-
         if key not in self._rendering:
-            self._rendering[key] = asyncio.create_task(make_once())
+            self._rendering[key] = asyncio.ensure_future(make())
             self._rendering[key].add_done_callback(done)
         return await asyncio.shield(self._rendering[key])
 

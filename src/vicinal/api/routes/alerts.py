@@ -336,8 +336,11 @@ async def _encoded(answer: Awaitable[Answer]) -> bytes:
 async def _shared(
     node: ReadNode, key: Hashable, media: str, make: Callable[[], Awaitable[bytes]]
 ) -> web.Response:
-    """An alert sends everyone to the same answer, so it is rendered once for each block."""
-    body = await node.render(key, make)
+    """An alert sends everyone to the same answer, so it is rendered once for each block.
+
+    It takes no place among the large answers, so that a crowd of those cannot shut alerts out.
+    """
+    body = await node.share(key, make)
     return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
