@@ -9,7 +9,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.asking import ask
 from tests.alerts.senders import Nodes, play
-from tests.alerts.site import make_site
+from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT
 from vicinal.aio import monotonic_s
 from vicinal.alerts.notify import cap, dispatcher, webhook
@@ -189,6 +189,28 @@ def test_alerts_are_read_while_the_node_has_no_room_for_large_answers(tmp_path, 
         assert HEAT.name in str(await get(path))
 
     ask((site, cells, None), story)
+
+
+def test_a_crowd_that_reads_a_block_after_a_gap_shares_one_edition(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    cell.run(20, mean=40)
+    cell.window += 3
+    cell.run(1, mean=40)
+    reader = Reader(site, cells)
+    windows = reader.reads.windows
+
+    async def from_a_peer(*given):
+        await asyncio.sleep(0)
+        return await windows(*given)
+
+    async def crowd():
+        return await asyncio.gather(*(reader.statuses.status(just_after(cell)) for _ in range(5)))
+
+    reader.reads.windows = from_a_peer
+    statuses = asyncio.run(crowd())
+    assert not statuses[0].heads["north"].is_checkpoint
+    assert len({each.edition for each in statuses}) == 1
 
 
 def test_the_next_blocks_feed_renders_only_its_new_messages(tmp_path, monkeypatch):

@@ -425,6 +425,9 @@ class StatusReader:
                 async with asyncio.timeout(READ_S_MAX / 2):
                     await _look_back(reads, head, first, far=not same or bool(last and last.doubtful))
                 head.doubtful = False
+        # A crowd reads a new block at once. Its readers share an answer only if they share the head.
+        last = self._heads.get(cell)
+        same = last is not None and last.summary.window == newest.window
         if last and same and (last.chain, last.doubtful, last.end) == (head.chain, head.doubtful, end):
             return last
         if cell not in self._final:
