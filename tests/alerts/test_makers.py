@@ -166,3 +166,11 @@ def test_districts_of_one_sensor_open_alerts_if_their_neighbours_agree(sensors, 
         air = fleet.air(np.where(np.isin(np.arange(20), smoky) & (window >= 12), level, 15))
         opened |= smoke_alerts(fleet.publish(air))
     assert len(opened) == alerts
+
+
+@pytest.mark.xfail(strict=True, reason="two devices that break alike look like smoke on both")
+def test_two_broken_devices_in_districts_of_one_sensor_open_no_alert():
+    fleet = Fleet(20, 8000, rules=smoke(), districts=[f"d{at}" for at in range(20)])
+    broken = np.isin(np.arange(20), np.argsort(fleet.away_m((4000, 4000)))[[0, 5]])
+    for window in range(26):
+        assert not smoke_alerts(fleet.publish(fleet.air(np.where(broken & (window >= 12), 900, 15))))
